@@ -26,6 +26,16 @@ func partsOf(m proto.Message) int {
 	return maxParts
 }
 
+// maxDepth is far more than any of our messages needs. [Bins] can hold itself, and each level takes stack that no pool counts.
+const maxDepth = 32
+
+// maxSubmissionBytes is that of a ledger entry, which a submission must fit. Each byte of its cuts takes eight once parsed.
+const maxSubmissionBytes = 256 << 10
+
+func isTooLong(data []byte, message protoreflect.MessageDescriptor) bool {
+	return len(data) > maxSubmissionBytes && (message.Name() == "Submission" || message.Name() == "Bins")
+}
+
 // What a message, and a byte string in a list, take from a budget of bytes. An empty block, which is
 // the shortest string that honest lists are full of, has 11 bytes in its list.
 const messageCost, stringCost = 16, 8
@@ -44,16 +54,16 @@ func (b *budget) take(cost int) bool {
 // The library alone is not enough. It copies a packed list each time that the list's field comes
 // again, so 150 KB can cost gigabytes, and it makes a whole struct for each two-byte empty message.
 func Unmarshal(data []byte, m proto.Message) error {
-	if !screen(data, m.ProtoReflect().Descriptor(), &budget{bytes: 64<<10 + len(data), parts: partsOf(m)}) {
+	if !screen(data, m.ProtoReflect().Descriptor(), &budget{bytes: 64<<10 + len(data), parts: partsOf(m)}, maxDepth) {
 		return errCostly
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
 }
 
 // screen reports whether data repeats only the fields of lists that cannot be packed, and holds
-// no more messages, and strings in lists, than the budget. No message of ours can hold itself, so the depth is bounded.
-func screen(data []byte, message protoreflect.MessageDescriptor, left *budget) bool {
-	if !left.take(messageCost) {
+// no more messages, and strings in lists, than the budget, in no more than so many levels.
+func screen(data []byte, message protoreflect.MessageDescriptor, left *budget, levels int) bool {
+	if levels == 0 || isTooLong(data, message) || !left.take(messageCost) {
 		return false
 	}
 	var seen uint64 // a bit for each known field, by its index
@@ -79,7 +89,7 @@ func screen(data []byte, message protoreflect.MessageDescriptor, left *budget) b
 		if field.IsList() && field.Kind() == protoreflect.StringKind && !left.take(0) {
 			return false
 		}
-		if field.Message() != nil && found.Delimited && !screen(found.Contents, field.Message(), left) {
+		if field.Message() != nil && found.Delimited && !screen(found.Contents, field.Message(), left, levels-1) {
 			return false
 		}
 	}

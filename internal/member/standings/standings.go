@@ -22,7 +22,7 @@ import (
 
 const (
 	// rowBytes is about what a ranked row takes, and poolBytes is for all boards together.
-	rowBytes, poolBytes = 2 << 10, 256 << 20
+	rowBytes, poolBytes = board.RowBytes, 256 << 20
 	// nearRows is how far from a board's end, as it was last read here, a reader may ask to have it ranked.
 	nearRows    = 256
 	followEvery = 2 * time.Second

@@ -25,6 +25,7 @@ type leaderboard struct {
 	All       bool // every score, and not each team's best
 	Moved     bool // the cohort that was asked for has no score left
 	Search    string
+	Baseline  string // the ranking figure of a model that ignores the patient, if there is one
 	NotProved []string
 	Entrants  uint64 // how many scores a final is to have
 	Shortlist uint64 // the most teams in a final whose shortlist has yet to be named
@@ -92,7 +93,7 @@ func (l *leaderboard) Mixed() bool {
 func (l *leaderboard) Param(name string) string { return l.request.URL.Query().Get(name) }
 
 func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
-	b, err := s.standingsOf(v.view, c, false)
+	b, err := s.standingsOf(v.view, c)
 	if err != nil {
 		return nil, err
 	}
@@ -121,21 +122,38 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 		}
 	}
 	if l.Cohort != nil {
-		l.fill()
+		err := l.fill(func(ranked *score.Score) (*score.Score, error) { return b.scoreFor(v.view, c, ranked, score.Overall) })
+		if err != nil {
+			return nil, err
+		}
 	} else if len(l.Others) > 0 {
 		return nil, notFound("No score of this challenge covers that set of hospitals.")
 	}
 	return s.render(v, page{Template: "leaderboard", Title: c.Heading(), Section: "challenges", Live: true, Data: l})
 }
 
-func (l *leaderboard) fill() {
+// fill works out the figures of the scores on the page.
+func (l *leaderboard) fill(whole board.Whole) error {
+	first, err := whole(l.Cohort.Scores[0].Score)
+	if err != nil {
+		return err
+	}
+	if figure := first.Baseline(l.RankBy); figure != nil {
+		l.Baseline = fmt.Sprintf("%.3f", *figure)
+	}
 	scores := l.Cohort.best
 	if l.All || l.Search != "" || len(scores) == 0 { // only pairs have no best
 		scores = l.Cohort.Scores
 	}
 	scores, l.Pager = paginate(l.request, l.matching(scores))
 	var ranking []estimate
-	for _, s := range scores {
+	scores = slices.Clone(scores)
+	for i := range scores {
+		s := &scores[i]
+		s.Score, err = whole(s.Score)
+		if err != nil {
+			return err
+		}
 		ranking = append(ranking, estimateOf(&s.Metrics, l.Ranking))
 	}
 	for i, whisker := range whiskers(ranking) {
@@ -148,6 +166,7 @@ func (l *leaderboard) fill() {
 		}
 		l.Rows = append(l.Rows, r)
 	}
+	return nil
 }
 
 // matching returns the scores that the search finds. They keep their ranks. A model is found even if it is not its team's best.
@@ -168,12 +187,4 @@ func namesModel(s *score.Score, words string) bool {
 		return true
 	}
 	return strings.Contains(strings.ToLower(cmp.Or(s.Title, "submission")), words)
-}
-
-// Baseline is the ranking figure of a model that ignores the patient, or "" if there is none.
-func (l *leaderboard) Baseline() string {
-	if figure := l.Cohort.Scores[0].Baseline(l.RankBy); figure != nil {
-		return fmt.Sprintf("%.3f", *figure)
-	}
-	return ""
 }

@@ -35,12 +35,15 @@ const (
 	refusalDelay = time.Second
 	// patience is how long a request waits for its turn.
 	patience = 10 * time.Second
+	// writeTimeout is for an answer, or for each piece of one that is made as it is sent.
+	writeTimeout = 5 * time.Minute
 )
 
 type limits struct {
 	visitors *fair.Rates
 	requests *rate.Limiter
 	memory   *fair.Pool
+	boards   *fair.Pool
 	turns    *fair.Turns
 	core     *rate.Limiter // in microseconds
 	bytes    *rate.Limiter
@@ -51,6 +54,7 @@ func newLimits() *limits {
 		visitors: fair.NewRates(visitorPerSecond, visitorBurst),
 		requests: rate.NewLimiter(requestsPerSecond, 2*visitorBurst),
 		memory:   fair.Memory.Pool(memoryBytes),
+		boards:   fair.Memory.Pool(boardsBytes),
 		turns:    fair.NewTurns(1),
 		core:     rate.NewLimiter(coreShare*1e6, int(coreBurst.Microseconds())),
 		bytes:    rate.NewLimiter(bytesPerSecond, bytesBurst),

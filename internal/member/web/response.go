@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/tallyboard/tallyboard/internal/verify/board"
 )
 
 // response is an answer that is ready to send, to any number of visitors.
@@ -21,6 +23,10 @@ type response struct {
 	body     []byte
 	gzipped  bool
 	download Download // in place of a body, with no version
+
+	// pieces also take the place of a body. They are made as they are sent, in piecesBytes of memory.
+	pieces      board.Pieces
+	piecesBytes int
 }
 
 // binary returns a response whose content would not shrink.
@@ -37,12 +43,19 @@ func streamed(download Download) *response {
 	return &response{status: http.StatusOK, header: header, download: download}
 }
 
+// inPieces returns the response for a text that is too long to hold. It has another edition whenever it differs.
+func inPieces(mediaType, edition string, memory int, pieces board.Pieces) *response {
+	r := binary(mediaType+"; charset=utf-8", []byte(edition))
+	r.body, r.gzipped, r.pieces, r.piecesBytes = nil, true, pieces, memory
+	return r
+}
+
 // memory returns how many bytes the response holds.
 func (r *response) memory() int {
 	if r.download != nil {
 		return r.download.Memory()
 	}
-	return len(r.body)
+	return len(r.body) + r.piecesBytes
 }
 
 // text returns a response that is kept compressed.
@@ -71,21 +84,29 @@ func (r *response) bodyFor(w http.ResponseWriter, request *http.Request) []byte 
 		w.Header().Set("Content-Length", strconv.Itoa(r.download.Size()))
 		return nil
 	}
-	tag := `W/"` + r.version + `"`
-	w.Header().Set("ETag", tag)
-	if r.status == http.StatusOK && request.Header.Get("If-None-Match") == tag {
+	w.Header().Set("ETag", r.tag())
+	if r.isKnownTo(request) {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
 	if r.gzipped {
 		w.Header().Set("Content-Encoding", "gzip")
 	}
-	w.Header().Set("Content-Length", strconv.Itoa(len(r.body)))
+	if r.pieces == nil {
+		w.Header().Set("Content-Length", strconv.Itoa(len(r.body)))
+	}
 	w.WriteHeader(r.status)
 	if request.Method == http.MethodHead {
 		return nil
 	}
 	return r.body
+}
+
+func (r *response) tag() string { return `W/"` + r.version + `"` }
+
+// isKnownTo reports whether a request's sender has the content already.
+func (r *response) isKnownTo(request *http.Request) bool {
+	return r.status == http.StatusOK && request.Header.Get("If-None-Match") == r.tag()
 }
 
 // suits reports whether a request's sender can read the response as it is. Any browser can.
@@ -95,8 +116,10 @@ func (r *response) suits(request *http.Request) bool {
 
 func (r *response) unpacked() *response {
 	plain := *r
-	reader, _ := gzip.NewReader(bytes.NewReader(r.body)) // it was packed here, so neither call can fail
-	plain.body, _ = io.ReadAll(reader)
+	if r.pieces == nil {
+		reader, _ := gzip.NewReader(bytes.NewReader(r.body)) // it was packed here, so neither call can fail
+		plain.body, _ = io.ReadAll(reader)
+	}
 	plain.gzipped = false
 	return &plain
 }

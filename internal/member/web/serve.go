@@ -64,6 +64,11 @@ func (s *Site) send(w http.ResponseWriter, r *http.Request, handle handler) erro
 	if answer.download != nil && r.Method != http.MethodHead {
 		_ = answer.download.Send(paced)
 	}
+	if answer.pieces != nil && r.Method != http.MethodHead && !answer.isKnownTo(r) {
+		if err := s.sendPieces(ctx, w, visitor(r), answer); err != nil {
+			panic(http.ErrAbortHandler) // which breaks the connection, so that a part cannot pass for the whole
+		}
+	}
 	return nil
 }
 
@@ -129,7 +134,7 @@ func (s *Site) evenIfBehind(build func(*visit) (*response, error)) handler {
 					return nil
 				}
 				answer, err = build(&visit{r, view, behind})
-				if err == nil && len(answer.body) <= maxCachedBytes {
+				if err == nil && answer.pieces == nil && len(answer.body) <= maxCachedBytes {
 					s.cache.Add(key, answer)
 				}
 				return err

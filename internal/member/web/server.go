@@ -48,7 +48,7 @@ func Serve(c Config, site *Site) (stop func(), err error) {
 	server := &http.Server{
 		Handler:        site,
 		ReadTimeout:    10 * time.Second,
-		WriteTimeout:   5 * time.Minute,
+		WriteTimeout:   writeTimeout,
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: maxHeaderBytes,
 		ConnState:      link.ConnChanged,

@@ -56,8 +56,8 @@ type Site struct {
 	cache     *cache
 	busy      func() *response // made once, so that turning a visitor away costs nothing
 
-	// Only the request whose turn it is touches these.
-	boards map[standingsKey]*standings
+	// Only the request whose turn it is touches these, but that an eviction deletes a board.
+	boards sync.Map // by name, a *standings
 	index  index
 }
 
@@ -66,7 +66,7 @@ func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *S
 	s := &Site{
 		name: name, trust: trust, member: member, log: log, mux: http.NewServeMux(),
 		limits: newLimits(), confirmer: &confirmer{confirm: member.AwaitReadIndex}, cache: newCache(),
-		boards: map[standingsKey]*standings{}, index: index{teams: map[string]activity{}},
+		index: index{teams: map[string]activity{}},
 	}
 	s.busy = sync.OnceValue(func() *response { return s.problemPage(errBusy).unpacked() })
 	for pattern, handler := range map[string]handler{

@@ -5,24 +5,22 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
-// standings is a board, ranked once for all visitors.
+// boardsBytes is for all the boards that a site keeps.
+const boardsBytes = 256 << 20
+
+// standings is a board, ranked once for all visitors, and never changed. Its scores have titles, and no counts or figures: see [standings.scoreFor].
 type standings struct {
 	*board.Board
 	seats   int
 	cohorts []*cohort
-	files   map[format]*response // those exported so far
-}
-
-// standingsKey names a board. Pages show no subgroups, and leave working those out to whoever exports.
-type standingsKey struct {
-	board     string
-	subgroups bool
+	claim   *fair.Claim
 }
 
 // cohort is a group of a board.
@@ -34,48 +32,69 @@ type cohort struct {
 	best    []board.Ranked
 }
 
-// standingsOf reads only the rows that are new since the last call.
-func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *standings, err error) {
+// standingsOf reads only the rows that are new since the last call, unless the board has had to make room for others.
+func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
+	name, provisional := ledger.BoardName(c.Name, c.Final), c.FinalDecides() && !c.Final
 	var scores []*score.Score
 	rank := func() *board.Board { return board.New(c.ChallengeSpec, scores, c.Final) }
-	key := standingsKey{ledger.BoardName(c.Name, c.Final), subgroups && len(c.Groupings) > 0}
-	provisional := c.FinalDecides() && !c.Final
-	// A latecomer changes the coverage of every score.
-	if known := s.boards[key]; known != nil && known.seats == len(c.panel.Seats) {
-		scores = known.Scores
-		if uint64(len(scores)) == c.Scores && known.Provisional == provisional {
-			return known, nil
+	if held, found := s.boards.Load(name); found {
+		known := held.(*standings)
+		// A latecomer changes the coverage of every score.
+		if known.seats == len(c.panel.Seats) {
+			scores = known.Scores
+			if uint64(len(scores)) == c.Scores && known.Provisional == provisional {
+				return known, nil
+			}
+			rank = func() *board.Board { return known.With(c.ChallengeSpec, scores[len(known.Scores):]) }
 		}
-		rank = func() *board.Board { return known.With(c.ChallengeSpec, scores[len(known.Scores):]) }
+		s.boards.Delete(name)
+		known.claim.Release()
 	}
-	scores, err = appendScores(scores, v, c, key)
+	claim := s.limits.boards.Claim(fair.Owner{name}, int(c.Scores+1)*board.RowBytes, func() { s.boards.Delete(name) })
+	if claim == nil {
+		return nil, errBusy
+	}
+	scores, err := appendScores(slices.Clip(scores), v, c)
 	if err != nil {
+		claim.Release()
 		return nil, err
 	}
-	b := &standings{Board: rank(), seats: len(c.panel.Seats), files: map[format]*response{}}
+	b := &standings{Board: rank(), seats: len(c.panel.Seats), claim: claim}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)
 		next.Apart = !group.Proved && b.Groups[0].Proved
 		b.cohorts = append(b.cohorts, next)
 	}
-	s.boards[key] = b
+	s.boards.Store(name, b)
+	if !claim.Grow(0) { // it was evicted meanwhile
+		s.boards.Delete(name)
+	}
 	return b, nil
 }
 
-func appendScores(scores []*score.Score, v *ledger.View, c *summary, key standingsKey) ([]*score.Score, error) {
-	scoreOf := score.Overall
-	if key.subgroups {
-		scoreOf = score.Of
+func appendScores(scores []*score.Score, v *ledger.View, c *summary) ([]*score.Score, error) {
+	titled := func(row *wire.Row) (*score.Score, error) {
+		s, err := score.ForRanking(c.ChallengeSpec, c.panel, row)
+		if err == nil {
+			s.Title = row.Title
+		}
+		return s, err
 	}
 	for n := uint64(len(scores)); n < c.Scores; n++ {
-		next, err := board.ScoreIn(v, key.board, n, func(row *wire.Row) (*score.Score, error) { return scoreOf(c.ChallengeSpec, c.panel, row) }, scores)
+		next, err := board.ScoreIn(v.Fresh(), ledger.BoardName(c.Name, c.Final), n, titled, scores)
 		if err != nil {
 			return nil, err
 		}
 		scores = append(scores, next)
 	}
 	return scores, nil
+}
+
+// scoreFor reads the row of one of the board's scores again, with [score.Of] or [score.Overall].
+func (b *standings) scoreFor(v *ledger.View, c *summary, ranked *score.Score, of func(*wire.ChallengeSpec, *wire.Panel, *wire.Row) (*score.Score, error)) (*score.Score, error) {
+	whole := func(row *wire.Row) (*score.Score, error) { return of(c.ChallengeSpec, c.panel, row) }
+	return board.ScoreIn(v, ledger.BoardName(c.Name, c.Final), uint64(slices.Index(b.Scores, ranked)), whole, nil)
 }
 
 // hasReplaced reports whether a cohort had scores, and second scores have replaced them all.

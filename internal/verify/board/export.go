@@ -1,9 +1,13 @@
 package board
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,27 +17,125 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
-// WriteJSON writes the board with every count and figure.
-func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
+// Pieces are those of a file, with at most one score in each. Each is good until the next, and none follows an error.
+type Pieces = iter.Seq2[[]byte, error]
 
-// WriteCSV writes a line for each score. The first column numbers the board's groups, and a rank holds
-// only among the lines of one group. Scores that have been replaced come last, with neither. An undefined figure or rank
-// is an empty cell. Any several tables and the subgroups each have the figure that the board ranks by.
-func (b *Board) WriteCSV(w io.Writer) error {
-	out, shown := csv.NewWriter(w), slices.DeleteFunc(b.Metrics(), func(m metrics.Metric) bool { return m.IsNew })
-	out.Write(b.header(shown))
-	for i, group := range b.Groups {
-		for _, s := range group.Scores {
-			out.Write(slices.Concat([]string{strconv.Itoa(i + 1), unlessZero(s.Rank)}, b.cells(shown, s, 0)))
+// Whole returns all of a score that a board has only as [score.ForRanking] gave it.
+type Whole func(*score.Score) (*score.Score, error)
+
+func asItIs(s *score.Score) (*score.Score, error) { return s, nil }
+
+// WriteJSON writes [Board.JSON].
+func (b *Board) WriteJSON(w io.Writer) error { return write(w, b.JSON(asItIs)) }
+
+// WriteCSV writes [Board.CSV].
+func (b *Board) WriteCSV(w io.Writer) error { return write(w, b.CSV(asItIs)) }
+
+func write(w io.Writer, pieces Pieces) error {
+	out := bufio.NewWriter(w)
+	for piece, err := range pieces {
+		if err == nil {
+			_, err = out.Write(piece)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	for _, s := range b.Replaced {
-		out.Write(slices.Concat([]string{"", ""}, b.cells(shown, Ranked{Score: s.Score}, s.RescoredAs)))
+	return out.Flush()
+}
+
+// JSON gives the board with every count and figure, as encoding/json would.
+func (b *Board) JSON(whole Whole) Pieces {
+	return func(yield func([]byte, error) bool) {
+		var (
+			piece []byte
+			err   error
+		)
+		encode := func(value any) []byte {
+			encoded, failure := json.Marshal(value)
+			err = cmp.Or(err, failure)
+			return encoded
+		}
+		// enter adds an encoded object up to the inside of one of its lists, which is empty, and returns the rest.
+		enter := func(encoded []byte, list string) []byte {
+			_, rest, _ := bytes.Cut(encoded, []byte(`"`+list+`":[`)) // within a string, those quotation marks would be escaped
+			piece = append(piece, encoded[:len(encoded)-len(rest)]...)
+			return rest
+		}
+		separate := func(i int) {
+			if i > 0 {
+				piece = append(piece, ',')
+			}
+		}
+		// give makes an item's score whole, and hands on all that is written by the item's end.
+		give := func(i int, item any, its **score.Score) bool {
+			separate(i)
+			if err == nil {
+				*its, err = whole(*its)
+			}
+			ready := append(piece, encode(item)...)
+			piece = ready[:0]
+			return yield(ready, err) && err == nil
+		}
+		outline := *b
+		outline.Groups, outline.Replaced = []Group{}, []Replaced{}
+		rest := enter(encode(&outline), "groups")
+		for i, group := range b.Groups {
+			separate(i)
+			group.Scores = []Ranked{}
+			end := enter(encode(&group), "scores")
+			for j, r := range b.Groups[i].Scores {
+				if !give(j, &r, &r.Score) {
+					return
+				}
+			}
+			piece = append(piece, end...)
+		}
+		rest = enter(rest, "replaced")
+		for i, r := range b.Replaced {
+			if !give(i, &r, &r.Score) {
+				return
+			}
+		}
+		yield(append(append(piece, rest...), '\n'), err)
 	}
-	out.Flush()
-	return out.Error()
+}
+
+// CSV gives a line for each score. The first column numbers the board's groups, and a rank holds
+// only among the lines of one group. Scores that have been replaced come last, with neither. An undefined figure or rank
+// is an empty cell. Any several tables and the subgroups each have the figure that the board ranks by.
+func (b *Board) CSV(whole Whole) Pieces {
+	return func(yield func([]byte, error) bool) {
+		var piece bytes.Buffer
+		out, shown := csv.NewWriter(&piece), slices.DeleteFunc(b.Metrics(), func(m metrics.Metric) bool { return m.IsNew })
+		line := func(cells []string) bool {
+			piece.Reset()
+			out.Write(cells) // to memory
+			out.Flush()
+			return yield(piece.Bytes(), nil)
+		}
+		give := func(group int, r Ranked, rescoredAs uint64) bool {
+			s, err := whole(r.Score)
+			if err != nil {
+				yield(nil, err)
+				return false
+			}
+			r.Score = s
+			return line(append([]string{unlessZero(group), unlessZero(r.Rank)}, b.cells(shown, r, rescoredAs)...))
+		}
+		wanted := line(b.header(shown))
+		for i, group := range b.Groups {
+			for _, r := range group.Scores {
+				wanted = wanted && give(i+1, r, 0)
+			}
+		}
+		for _, r := range b.Replaced {
+			wanted = wanted && give(0, Ranked{Score: r.Score}, r.RescoredAs)
+		}
+	}
 }
 
 func (b *Board) header(shown []metrics.Metric) []string {

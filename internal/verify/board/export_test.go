@@ -3,6 +3,7 @@ package board
 import (
 	"bytes"
 	"encoding/csv"
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -76,5 +77,22 @@ func TestJSONIsNoHTML(t *testing.T) {
 	err := New(spec, []*score.Score{scored(t, "</script>", []uint32{0}, 4, 1, 1, 4)}, false).WriteJSON(&file)
 	if got := file.String(); err != nil || strings.Contains(got, "<") || !strings.Contains(got, `"rank":1`) || !strings.Contains(got, `"intervals":{"accuracy":[`) {
 		t.Errorf("%v: %s", err, got)
+	}
+}
+
+func TestJSONInPiecesIsWhatTheLibraryWrites(t *testing.T) {
+	scores := []*score.Score{
+		scored(t, `"scores":[ <a>`, []uint32{0}, 5, 0, 0, 5), scored(t, `"replaced":[`, []uint32{0}, 4, 1, 0, 5), scored(t, "", []uint32{1}, 4, 1, 0, 5),
+		scored(t, "again", []uint32{0, 1}, 9, 1, 2, 8), scored(t, "again", []uint32{0, 1}, 9, 1, 3, 7),
+	}
+	for i, s := range scores {
+		s.Tally, s.Rescores = uint64(i+1), uint64(max(i-2, 0))
+	}
+	for n := range len(scores) + 1 {
+		var got, want bytes.Buffer
+		b := New(spec, scores[:n], false)
+		if b.WriteJSON(&got) != nil || json.NewEncoder(&want).Encode(b) != nil || got.String() != want.String() || len(b.Replaced) != max(n-3, 0) {
+			t.Errorf("%d scores give\n%s, and not\n%s", n, &got, &want)
+		}
 	}
 }

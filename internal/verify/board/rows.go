@@ -9,6 +9,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
+// RowBytes is about what a score takes on a board, if it is as [score.ForRanking] gave it.
+const RowBytes = 2 << 10
+
 // ScoreIn returns the score in a row of a board. It shares its list of hospitals with the last of the earlier ones, if that is the same.
 func ScoreIn(v *ledger.View, board string, n uint64, of func(*wire.Row) (*score.Score, error), earlier []*score.Score) (*score.Score, error) {
 	encoded, err := v.EncodedRow(board, n)

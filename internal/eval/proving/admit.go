@@ -134,9 +134,9 @@ func admitInteger(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 	if limit := min(int(cmp.Or(spec.MaxModelBytes, model.DefaultMaxBytes)), maxProvedBytes); len(file) > limit {
 		return nil, fmt.Errorf("its integer model is too large: it has %d bytes and the limit is %d", len(file), limit)
 	}
-	// A finalist inherits the proof that is due, so that must allow for the costlier phase.
+	// A finalist inherits the proof that is due, so that must allow for the costlier phase. A pair never goes to a final.
 	var inFinal *wire.ProofDue
-	if ledger.HasFinalBins(spec) {
+	if ledger.HasFinalBins(spec) && !bins.GetPair() {
 		finalist, err := ofSubmission(within, spec, file, bins, true)
 		if err != nil {
 			return nil, err

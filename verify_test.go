@@ -1,12 +1,14 @@
 package tallyboard
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
@@ -19,5 +21,14 @@ func TestAShortReceiptMustBeAskedFor(t *testing.T) {
 	}
 	if score := must(trust.VerifyShort(short, nil)); score.Records != 50 || score.NotProved[0] != receipt.ShortNotProved {
 		t.Errorf("the score is %+v", score)
+	}
+}
+
+func TestATrainingReceiptIsNotCalledBad(t *testing.T) {
+	c := ledgertest.New(1)
+	var file bytes.Buffer
+	must(0, jobreceipt.WriteHead(&file, nil))
+	if _, err := (&Trust{c.Trust, receipt.NewVerifier(c.Trust)}).Verify(file.Bytes(), nil); !errors.Is(err, ErrTrainingReceipt) || errors.Is(err, ErrBadReceipt) {
+		t.Errorf("it gave %v", err)
 	}
 }

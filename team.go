@@ -152,7 +152,7 @@ func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, 
 	case m.Spec.Sample == nil || m.Integer == nil:
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
 	}
-	sample, err := t.client.SampleRecords(ctx, m.Spec)
+	sample, err := t.client.SampleRecordsInProcess(ctx, m.Spec)
 	if err != nil {
 		return nil, err
 	}

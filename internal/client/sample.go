@@ -40,6 +40,23 @@ func (c *Client) Sample(ctx context.Context, spec *wire.ChallengeSpec) ([]byte, 
 // SampleRecords is [Client.Sample] as a table. The file is kept in the user's cache folder, if there
 // is one, so that a team which submits all day downloads it once.
 func (c *Client) SampleRecords(ctx context.Context, spec *wire.ChallengeSpec) (*records.Set, error) {
+	return c.sampleRecords(ctx, spec, false)
+}
+
+// SampleRecordsInProcess is [Client.SampleRecords] for someone else's program, which must not be started again as a confined reader.
+// It relies on the hospitals, which read the same bytes in such a reader, and by default do not enrol if that fails.
+func (c *Client) SampleRecordsInProcess(ctx context.Context, spec *wire.ChallengeSpec) (*records.Set, error) {
+	_, panel, err := c.Challenge(ctx, spec.Name)
+	if err != nil {
+		return nil, err
+	}
+	if len(panel.Seats) < int(spec.MinHospitals) {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s is not open yet, since too few hospitals have enrolled", spec.Name)
+	}
+	return c.sampleRecords(ctx, spec, true)
+}
+
+func (c *Client) sampleRecords(ctx context.Context, spec *wire.ChallengeSpec, inProcess bool) (*records.Set, error) {
 	cache, err := os.UserCacheDir()
 	folder := filepath.Join(cache, "tallyboard")
 	if err != nil || os.MkdirAll(folder, 0o700) != nil {
@@ -59,7 +76,7 @@ func (c *Client) SampleRecords(ctx context.Context, spec *wire.ChallengeSpec) (*
 			return nil, err
 		}
 	}
-	return challenge.LoadPublicSample(path, spec)
+	return challenge.LoadPublicSample(ctx, path, spec, inProcess)
 }
 
 func aboutSamplePart(challenge string, index uint32) *wire.Query {

@@ -25,7 +25,7 @@ The case was run again, on cores so busy that the reader had a third of one. The
 In another run it stopped as quickly in the middle of the reading. Those runs are not kept, since they take minutes.
 
 ## Cost
-While such a challenge is listed and refused, each try takes a core that long again, and a change of the settings waits for it. A team's command can pass its `--timeout` by as much.
+While such a challenge is listed and refused, each try takes a core that long again, and a change of the settings waits for it. Since [T4](T4-a-zipped-sample-takes-hours.md), a team's command ends at its `--timeout`, whatever the sample's form.
 A file that spends nearly all that time and then fails in another way is read twice.
 
 An honest sample can be refused if it all but fills its 128 MiB. Ten were read on very busy cores, each of 30 or 32 million cells in under 2 MiB. Seven took 3 to 16 s, and two were refused by the older bound on memory.

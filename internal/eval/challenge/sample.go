@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -38,14 +39,37 @@ func loadSample(path string, schema records.Schema) (*records.Set, error) {
 	return set, err
 }
 
-// LoadPublicSample is [LoadSample] for the sample that an admitted challenge has, which nobody can mend. Version 1 overlooked labels and ids
-// under a header in another case, whatever they held. If it admitted a sample in that way, that sample is read without them.
-func LoadPublicSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
-	set, err := LoadSample(path, spec)
-	if err == nil || errors.Is(err, records.ErrTooSlow) || ledger.HasBundles(spec) {
+// LoadPublicSample is [LoadSample] for the sample that an admitted challenge has, which nobody can mend. A hostile one can take a minute
+// to refuse, so this returns as soon as ctx ends, and its reader then ends by itself. For inProcess, see [records.Schema.InProcess].
+func LoadPublicSample(ctx context.Context, path string, spec *wire.ChallengeSpec, inProcess bool) (*records.Set, error) {
+	var (
+		set    *records.Set
+		err    error
+		loaded = make(chan struct{})
+		schema = Schema(spec)
+	)
+	schema.InProcess = inProcess
+	go func() {
+		defer close(loaded)
+		set, err = loadAsAdmitted(path, schema)
+	}()
+	select {
+	case <-loaded:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("reading the challenge's sample: %w", context.Cause(ctx))
+	}
+	return set, err
+}
+
+// Version 1 overlooked labels and ids under a header in another case, whatever they held.
+// If it admitted a sample in that way, loadAsAdmitted reads that sample without them.
+func loadAsAdmitted(path string, schema records.Schema) (*records.Set, error) {
+	set, err := loadSample(path, schema)
+	if err == nil || errors.Is(err, records.ErrTooSlow) || errors.Is(err, records.ErrReaderEnded) || schema.HasBundles() {
 		return set, err
 	}
-	schema := Schema(spec)
 	schema.Version1 = true
 	if set, err := loadSample(path, schema); err == nil {
 		return set, nil

@@ -27,11 +27,12 @@ var (
 // A builder collects cells into a Set. It holds every rule about what a cell
 // may contain, so that the formats cannot disagree.
 type builder struct {
-	set      *Set
-	labelled bool
-	room     int64 // how many more bytes the set may take
-	bad      BadCells
-	mostTime time.Duration // for the reader of a Parquet file that may be a stranger's
+	set       *Set
+	labelled  bool
+	room      int64 // how many more bytes the set may take
+	bad       BadCells
+	mostTime  time.Duration // for the reader of an archive, or of a Parquet file that may be a stranger's
+	mostBytes int64         // see [mostBytes]
 
 	path      string   // of the file
 	overflow  Overflow // or nil
@@ -43,7 +44,7 @@ type builder struct {
 
 func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
 	b := &builder{set: &Set{Schema: schema}, labelled: labelled, room: mostBytes(fileBytes)}
-	b.mostTime = time.Duration(b.room) * timePerByte
+	b.mostBytes, b.mostTime = b.room, time.Duration(b.room)*timePerByte
 	if schema.IsStored() && schema.Scratch != "" {
 		b.room *= 8
 	}
@@ -51,7 +52,7 @@ func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
 }
 
 // mostBytes bounds the memory of the set that a file gives. A compressed file of a few kilobytes can
-// describe gigabytes, and a challenge's sample comes from a stranger. No CSV file comes near the bound.
+// describe gigabytes, and a challenge's sample comes from a stranger.
 func mostBytes(fileBytes int64) int64 { return max(128<<20, 32*fileBytes) }
 
 // timePerByte is for each byte of that bound, which makes 67 s for a sample. An honest table that fills it takes seconds, or tens of them.

@@ -1,15 +1,12 @@
 package records
 
 import (
-	"archive/zip"
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 
@@ -44,37 +41,16 @@ type cellsOfBundles struct {
 	spacings map[string][][]float64
 }
 
-// openArchive returns the folder in a .zip file, which may have been packed with its name.
-func openArchive(file *io.SectionReader) (fs.FS, error) {
-	archive, err := zip.NewReader(file, file.Size())
-	if err != nil {
-		return nil, fmt.Errorf("not a .zip file: %w", err)
-	}
-	if tables, _ := fs.Glob(archive, "*/"+labelsFile); len(tables) == 1 {
-		if _, err := fs.Stat(archive, labelsFile); err != nil {
-			return fs.Sub(archive, path.Dir(tables[0]))
-		}
-	}
-	return archive, nil
-}
-
-func readArchive(file *io.SectionReader, b *builder) error {
-	folder, err := openArchive(file)
-	if err != nil {
-		return err
-	}
-	return readBundles(folder, b)
-}
-
 // readBundles reads only the table if the schema has no inputs.
 func readBundles(folder fs.FS, b *builder) error {
 	schema := b.set.Schema
-	table, err := readWhole(folder, labelsFile, b.room)
+	table, err := openRegular(folder, labelsFile)
 	if err != nil {
 		return fmt.Errorf("a folder of patients needs a table, %s: %w", labelsFile, err)
 	}
+	defer table.Close()
 	b.cells = cellsOfBundles{map[string][]string{}, map[string][][]float64{}}
-	rows, err := readRows(bytes.NewReader(table), b, schema.names(), b.columns)
+	rows, err := readRows(table.(io.ReaderAt), b, schema.names(), b.columns) // as the files of a disk and of an archive are
 	err = cmp.Or(err, b.bad.Err())
 	if err == nil && rows > 0 && schema.HasBundles() {
 		err = cmp.Or(b.storeBundles(folder, rows), b.bad.Err())

@@ -65,7 +65,7 @@ func CellsOfFiles(path string, names []string) (header []string, rows [][]string
 }
 
 func readCells(file io.ReaderAt, names []string, withPoints bool) (header []string, rows [][]string, _ error) {
-	b := &builder{set: new(Set), room: math.MaxInt64}
+	b := &builder{set: new(Set), room: math.MaxInt64, mostBytes: math.MaxInt64}
 	_, err := readRows(file, b, names, func(found []string) (columns []column, _ error) {
 		for i, name := range found {
 			header = append(header, withStrayBytes(name))

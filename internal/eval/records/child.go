@@ -34,7 +34,10 @@ const mostStackBytes = 2 << 20
 const outOfTime = 3
 
 // ErrTooSlow is for a file whose reader has spent its time.
-var ErrTooSlow = errors.New("the Parquet file takes too long to read for one of its size; use fewer records, or save it as CSV")
+var ErrTooSlow = errors.New("the file takes too long to read for one of its size; use fewer records, or save a table as CSV")
+
+// ErrReaderEnded is for a Parquet file whose reader crashed, or passed its limit on memory.
+var ErrReaderEnded = fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
 
 // A request is followed by the file, unless it has the path. The child then holds neither the file nor the table: see [relay].
 type request struct {
@@ -84,6 +87,9 @@ func init() {
 }
 
 func readParquetInChild(file *io.SectionReader, b *builder) error {
+	if b.set.Schema.InProcess {
+		return readParquet(file, b)
+	}
 	program, err := os.Executable()
 	if runtime.GOOS == "linux" {
 		program = "/proc/self/exe" // which outlasts an upgrade of the program's file
@@ -125,7 +131,7 @@ func receive(from *bufio.Reader, b *builder) error {
 		var r reply
 		switch err := replies.Decode(&r); {
 		case err != nil:
-			return fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
+			return ErrReaderEnded
 		case r.Bad.Count > 0:
 			return &r.Bad
 		case r.Absent != nil:

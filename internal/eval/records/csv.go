@@ -28,6 +28,11 @@ func readCSV(file *io.SectionReader, b *builder) error {
 
 // readRows adds the cells of the columns that find chooses among the names, and returns the number of rows.
 func readRows(file io.ReaderAt, b *builder, names []string, find func(header []string) ([]column, error)) (rows int, _ error) {
+	if b.overflow == nil { // it may be a stranger's
+		if err := checkRowSizes(file, b.mostBytes); err != nil {
+			return 0, err
+		}
+	}
 	r, header, err := openCSV(file, names)
 	if err != nil {
 		return 0, err

@@ -52,6 +52,9 @@ type Schema struct {
 	Version1 bool
 	// FirstPixels gives Go's pixels to stored JPEG files too, as version 1 did.
 	FirstPixels bool
+	// InProcess reads Parquet without starting this program again, and so without that reader's limits.
+	// It is for someone else's program, and a file that is known to have been read within them.
+	InProcess bool
 	// KeepSource fills [Set.Source].
 	KeepSource bool
 }

@@ -207,24 +207,7 @@ func (r *registrar) publicSample(ctx context.Context, spec *wire.ChallengeSpec) 
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		return nil, err
 	}
-	// A hostile sample can take a minute to refuse, and a hospital that is stopping does not wait for that. Its reader ends by itself.
-	var (
-		set     *records.Set
-		trouble error
-		loaded  = make(chan struct{})
-	)
-	go func() {
-		defer close(loaded)
-		set, trouble = challenge.LoadPublicSample(path, spec)
-	}()
-	select {
-	case <-loaded:
-	case <-ctx.Done():
-	}
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	return set, trouble
+	return challenge.LoadPublicSample(ctx, path, spec, false)
 }
 
 // sampleFile fetches a sample once for a challenge's test set and its final's.

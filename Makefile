@@ -69,7 +69,7 @@ SEQUENTIAL := /internal(/ledger(/.*)?|/eval/(challenge|metrics|quantize|trial)|/
 # A Go package that passes its limit names the tests that still run, and prints their stacks, as does a Python test or example.
 SLOWNESS := $(shell echo $$(( (31 + $$(nproc)) / $$(nproc) )))
 export LIMIT_SECONDS ?= $(shell echo $$(( 44 * 60 * $(SLOWNESS) )))
-GO_SECONDS ?= $(shell echo $$(( 30 * 60 * $(SLOWNESS) )))
+export GO_SECONDS ?= $(shell echo $$(( 30 * 60 * $(SLOWNESS) )))
 PYTHON_SECONDS ?= $(shell echo $$(( 10 * 60 * $(SLOWNESS) )))
 GO_TEST := go test -timeout $(GO_SECONDS)s
 RUN_EXAMPLE := timeout --foreground -s ABRT $(PYTHON_SECONDS) $(VENV)/bin/python -X faulthandler

@@ -5,7 +5,7 @@
 #
 # The shared targets are made first. Targets that are joined by commas run one after the other, which is for those that would not fit in memory together.
 # Each one's output goes to FOLDER/TARGET.log. One that fails stops no other, and lists its failing tests at once.
-# Whatever still runs after LIMIT_SECONDS is sent SIGQUIT, on which a Go program prints its stacks, and fails.
+# Whatever still runs after LIMIT_SECONDS is ended, and fails. GO_SECONDS is cut to end before that, since go test prints no stacks once it is interrupted.
 # STAGES_AT_ONCE is by default one for each 4 cores and 12 GiB of free memory.
 set -euo pipefail
 export logs=$1 deadline=$((EPOCHSECONDS + LIMIT_SECONDS)) made=
@@ -23,7 +23,8 @@ stage() {
 	SECONDS=0
 	# The stage gets a process group of its own, which an interrupt from the terminal would not reach.
 	# shellcheck disable=SC2086
-	timeout -s QUIT -k 10 $((left > 0 ? left : 1)) make --no-print-directory $made "$1" </dev/null >"$log" 2>&1 &
+	GO_SECONDS=$((GO_SECONDS < left * 9 / 10 ? GO_SECONDS : left * 9 / 10)) \
+		timeout -k 10 $((left > 0 ? left : 1)) make --no-print-directory $made "$1" </dev/null >"$log" 2>&1 &
 	group=$!
 	trap 'kill -- -$group; exit 255' INT TERM HUP
 	if wait $group 2>/dev/null; then
@@ -32,7 +33,7 @@ stage() {
 	else
 		[ "$EPOCHSECONDS" -lt "$deadline" ] || outcome='RAN OUT OF TIME'
 		kill -KILL -- -$group 2>/dev/null || true
-		failures=$(grep -aE '^ *--- FAIL|^FAIL.|^ERROR |^panic: |^fatal error: |^\s+Test\S+ \([0-9hms]+\)$' "$log" || tail -n 30 "$log")
+		failures=$(grep -aE '^ *--- FAIL|^FAIL.|^ERROR |^panic: |^fatal error: |^\s+Test\S+ \([0-9hms]+\)$' "$log" || tail -n 30 "$log" | cut -c -400)
 		failures+=$'\n'"See $log. The disk now has $(df -h --output=avail "$logs" | tail -n 1 | tr -d ' ') free."$'\n\n'
 	fi
 	trap - INT TERM HUP

@@ -93,7 +93,7 @@ func TestEachProgramLinksOnlyWhatItsPartyNeeds(t *testing.T) {
 }
 
 func TestATeamsProgramIsSmallAndBuildsForEverySystem(t *testing.T) {
-	const limit = 36_000_000 // with the browser's verifier, and the readers of every released version
+	const limit = 32_000_000 // with the browser's verifier, and the readers of every released version
 	for _, environment := range [][]string{nil, {"GOOS=darwin", "GOARCH=arm64", "CGO_ENABLED=0"}, {"GOOS=windows", "GOARCH=amd64", "CGO_ENABLED=0"}} {
 		program := filepath.Join(t.TempDir(), "tallyboard")
 		// These are the flags of "make build". The public package must build there too, so without cgo.

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
@@ -90,16 +89,13 @@ func StandAlone() ([]byte, error) {
 	}
 	style, script, encode := mustRead("static/style.css"), mustRead("static/check.js"), base64.StdEncoding.EncodeToString
 	allow := func(content []byte) string { hash := sha256.Sum256(content); return "'sha256-" + encode(hash[:]) + "'" }
-	var out bytes.Buffer
-	// Whole elements are passed in, since the template would strip comments from what the hashes cover.
-	err = templates()["standalone"].ExecuteTemplate(&out, "standalone", map[string]any{
-		"Policy": fmt.Sprintf("default-src 'none'; style-src %s; script-src %s 'wasm-unsafe-eval'; worker-src blob:; base-uri 'none'; form-action 'none'", allow(style), allow(script)),
-		"Style":  template.HTML("<style>" + string(style) + "</style>"),
-		"Scripts": template.HTML(`<script type="text/plain" id="module">` + encode(module) + "</script>\n" +
+	return fill("standalone", map[string]string{
+		"{{.Policy}}": fmt.Sprintf("default-src 'none'; style-src %s; script-src %s 'wasm-unsafe-eval'; worker-src blob:; base-uri 'none'; form-action 'none'", allow(style), allow(script)),
+		"{{.Style}}":  "<style>" + string(style) + "</style>",
+		"{{.Scripts}}": `<script type="text/plain" id="module">` + encode(module) + "</script>\n" +
 			`<script type="text/plain" id="worker">` + encode(worker) + "</script>\n" +
-			`<script type="module">` + string(script) + "</script>"),
-	})
-	return out.Bytes(), err
+			`<script type="module">` + string(script) + "</script>",
+	}, "templates/standalone.html", "templates/parts/verifier.html"), nil
 }
 
 func standAloneFile() (*response, error) {

@@ -14,7 +14,7 @@ Only a node's survey noted the line in the data folder, and a survey needs the m
 The node notes it whenever it reads its settings, and `enrol`, `check` and `withdraw` do before they ask anything. Under rules 3 the [memo](K2-withdrawal-lost-with-the-machine.md) has it too, so it outlasts the machine.
 
 ## Cost
-A line that nothing ever read is still not kept: an idle node reads its settings only when work comes or it is probed.
+An idle node reads its settings once a second. A line that no node and no command ever read is not kept.
 
 ## Tests
-`enrolment.TestEveryConsentAndLimitHoldsForEveryKindOfWork`, `enrolment.TestACommandKeepsReportFalseWithoutTheLedger` and `enrolment.TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain`.
+`enrolment.TestEveryConsentAndLimitHoldsForEveryKindOfWork`, `enrolment.TestAnIdleNodeKeepsReportFalse`, `enrolment.TestACommandKeepsReportFalseWithoutTheLedger` and `enrolment.TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain`.

@@ -74,3 +74,12 @@ func TestTornAuditRecordCostsNoOther(t *testing.T) {
 		}
 	}
 }
+
+// F141.
+func TestALogThatIsMovedAwayIsBegunAgain(t *testing.T) {
+	dir := t.TempDir()
+	log := lt.Must(Open(dir, nil))
+	defer log.Close()
+	lt.Must(0, errors.Join(log.Keep(testAuditRecord(1)), os.Rename(Path(dir), Path(dir)+".1"), log.Keep(testAuditRecord(2))))
+	wantAuditRecord(t, dir, 2)
+}

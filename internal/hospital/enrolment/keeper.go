@@ -180,6 +180,7 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		}
 		return k.listed, err
 	}
+	withdrawn = settings.Distinct(slices.Concat(k.withdrawn, withdrawn)) // the lists may have been restored under the node
 	if changed || k.mistake != "" || !slices.Equal(withdrawn, k.withdrawn) || cfg.WithdrawnReplaces != k.replaces {
 		k.withdrawn, k.replaces, k.mistake = withdrawn, cfg.WithdrawnReplaces, ""
 		k.setSeats()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -176,5 +177,35 @@ func TestAWithdrawalPartsNoFileFromItsOtherNames(t *testing.T) {
 		if !os.SameFile(lt.Must(os.Stat(file)), lt.Must(os.Stat(cfg.Path))) || string(lt.Must(os.ReadFile(list))) != "a\n" {
 			t.Error("a link was replaced")
 		}
+	}
+}
+
+// N4. No work comes, and no member answers.
+func TestAnIdleNodeKeepsReportFalse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := ht.WriteFile(t, "hospital.toml", northTop+sepsisTable)
+		k := keeperOf(t, lt.Must(settings.ReadConfig(path)))
+		go k.AnswerRecalls(t.Context(), nil)
+		for _, line := range []string{"report = false", ""} {
+			ht.WantError(t, os.WriteFile(path, []byte(northTop+sepsisTable+line), 0o600), "")
+			time.Sleep(commandsEvery)
+			synctest.Wait()
+		}
+		if listed := lt.Must(k.readSettings()); !k.registrar.memory.IsRetired(listed[0], listed) {
+			t.Error("without the line, the hospital reports again")
+		}
+	})
+}
+
+// K2.
+func TestARunningNodeForgetsNoWithdrawalWhenItsListsAreRestored(t *testing.T) {
+	cfg := lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", northTop+sepsisTable)))
+	k := keeperOf(t, cfg)
+	for _, list := range [][]string{{"a", "b"}, {"a"}, {"a", "c"}} {
+		ht.WantError(t, cfg.WriteWithdrawn(list), "")
+		k.ConfirmConsent()
+	}
+	if !slices.Equal(k.withdrawn, []string{"a", "b", "c"}) {
+		t.Errorf("it leaves out %q", k.withdrawn)
 	}
 }

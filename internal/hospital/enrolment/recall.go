@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
@@ -47,7 +49,16 @@ func awaitRecall(ctx context.Context, data string, patience time.Duration) error
 func (k *Keeper) AnswerRecalls(ctx context.Context, recalls chan<- chan struct{}) {
 	asked, begun := filepath.Join(k.registrar.site.Data, recallAsked), filepath.Join(k.registrar.site.Data, recallBegun)
 	_ = os.Remove(begun) // which a node that died may have left, and a command may be waiting for
+	var (
+		rereader settings.Rereader
+		last     *settings.Config
+	)
 	for wait.For(ctx, wait.ToTick(commandsEvery)) {
+		// An idle node must keep a report = false too. A file that is half saved is no reason to give up its seats.
+		if now, err := rereader.Read(k.configPath); err == nil && now != last && slices.ContainsFunc(now.Challenges, func(c settings.Challenge) bool { return c.Report != nil }) {
+			last = now
+			k.ConfirmConsent()
+		}
 		if os.Rename(asked, begun) != nil {
 			continue
 		}

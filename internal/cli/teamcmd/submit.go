@@ -7,14 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -96,8 +93,8 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		if !bins.GetPair() {
 			a.warnIfNotEntered(ctx, c, status)
 		}
-		name := cmp.Or(wait.receipt, beside, fmt.Sprintf("%s-%d", status.Challenge, status.Tally))
-		a.keepIntegerModel(model, keep, strings.TrimSuffix(name, ".receipt")+".model")
+		receipt := cmp.Or(wait.receipt, beside, fmt.Sprintf("%s-%d", status.Challenge, status.Tally))
+		a.keepIntegerModel(model, keep, receipt, []string{args[0], against})
 		if wait.on {
 			a.Confirm("saved as submission %d; %s", status.Tally, status.Allowance.Words)
 			return a.await(cmd.Context(), c, status, wait)
@@ -106,19 +103,6 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		return a.printStatus(status)
 	})
 	return cmd
-}
-
-// keepIntegerModel saves what was submitted, unless that is the team's own file. A later program may convert that file otherwise.
-func (a *app) keepIntegerModel(file []byte, named, usual string) {
-	if !proving.IsInteger(file) {
-		return
-	}
-	path, err := a.Save(cli.Output{Named: named, Usual: usual, Perm: 0o600, Write: durable.Bytes(file)})
-	if err != nil {
-		a.Note("warning: the integer model could not be saved: %v. Send it again with another --keep, which takes no quota.", err)
-		return
-	}
-	a.Note("The integer model that is scored is in %s.", path)
 }
 
 // warnIfNotEntered is for a model that was sent before. It stays the same submission, and so does not become the team's latest.

@@ -36,7 +36,9 @@ var ErrRetired = errors.New("this member has been replaced or removed, and stops
 // Peers is the links to the other members, which a [mesh.Mesh] provides.
 type Peers interface {
 	// Meet makes these the peers.
-	Meet([]*wire.Member) error
+	Meet(consortium []byte, members []*wire.Member) error
+	// Receive returns what a message on a peer's stream says, and whose word that is.
+	Receive(from []byte, message *wire.GossipMessage) (_ *wire.GossipMessage, author []byte)
 	// Sources returns the peers that are on a roster.
 	Sources(*wire.Roster) []mesh.Source
 }
@@ -149,7 +151,7 @@ func (t *Tracker) meet(trust *identity.Trust) error {
 	if node := t.node.Load(); node != nil {
 		node.Meet(t.peers())
 	}
-	return t.Peers.Meet(t.peers())
+	return t.Peers.Meet(t.Replica.Trust.ID, t.peers())
 }
 
 func (t *Tracker) peers() []*wire.Member {

@@ -33,11 +33,16 @@ func (p *Peers) Answer(peer uint32, answer *wire.LastVotes) {
 }
 
 // Meet makes these the peers.
-func (p *Peers) Meet(members []*wire.Member) error {
+func (p *Peers) Meet(_ []byte, members []*wire.Member) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.met = members
 	return nil
+}
+
+// Receive takes every message for its sender's own.
+func (*Peers) Receive(from []byte, message *wire.GossipMessage) (*wire.GossipMessage, []byte) {
+	return message, from
 }
 
 // Met returns the ids of the peers.

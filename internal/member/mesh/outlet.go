@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,10 +41,15 @@ type outlet struct {
 	gap       *atomic.Int64         // the mesh's
 	queue     chan *wire.GossipMessage
 	longBytes atomic.Int64 // in the queue
+
+	mu     sync.Mutex
+	copies map[string]load // in the queue, by author
 }
 
+type load struct{ messages, bytes int }
+
 func (m *Mesh) newOutlet(to *link.Link, kind traffic) *outlet {
-	return &outlet{traffic: kind, link: to, calls: m.calls, gap: &m.gap, queue: make(chan *wire.GossipMessage, queueMessages)}
+	return &outlet{traffic: kind, link: to, calls: m.calls, gap: &m.gap, queue: make(chan *wire.GossipMessage, queueMessages), copies: map[string]load{}}
 }
 
 func longBytesOf(message *wire.GossipMessage) int64 {
@@ -111,8 +117,30 @@ func (o *outlet) send(message *wire.GossipMessage) {
 	}
 }
 
+// forward is send for a signed copy. Each of so many authors has an equal part of half the queue, so a liar's crowd nothing else out.
+func (o *outlet) forward(message *wire.GossipMessage, authors int) {
+	before := o.countCopy(message.GetCopy(), 1)
+	if before.messages*authors >= queueMessages/2 || before.bytes*authors >= queueLongBytes {
+		o.countCopy(message.GetCopy(), -1)
+		return
+	}
+	o.send(message)
+}
+
+// countCopy adds a copy to its author's load so many times.
+func (o *outlet) countCopy(signed *wire.Signed, times int) (before load) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before = o.copies[string(signed.Author)]
+	o.copies[string(signed.Author)] = load{before.messages + times, before.bytes + times*len(signed.Payload)}
+	return before
+}
+
 // taken notes that a message is not in the queue.
 func (o *outlet) taken(message *wire.GossipMessage) *wire.GossipMessage {
 	o.longBytes.Add(-longBytesOf(message))
+	if signed := message.GetCopy(); signed != nil {
+		o.countCopy(signed, -1)
+	}
 	return message
 }

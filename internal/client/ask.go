@@ -292,7 +292,8 @@ func (q *inquiry) noteFailure(m *member, err error) (refused bool) {
 	return true
 }
 
-// settle benches those who sat on a call, or refused it, that the winner could answer.
+// settle benches those who sat on a call, or refused it, that the winner could answer. An entry that the winner has got in
+// is truly a replay to the others, and a liar could otherwise have them all benched.
 func (q *inquiry) settle(winner *member, delay time.Duration) {
 	winner.answered()
 	for m, asked := range q.silent {
@@ -301,7 +302,7 @@ func (q *inquiry) settle(winner *member, delay time.Duration) {
 		}
 	}
 	for m, err := range q.failures {
-		if _, refused := err.(*wire.Refusal); refused && m != winner {
+		if refusal, refused := err.(*wire.Refusal); refused && m != winner && refusal.Reason != wire.Reason_REASON_REPLAYED {
 			m.bench(0)
 		}
 	}

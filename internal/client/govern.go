@@ -20,29 +20,38 @@ var errNoKey = errors.New("this client has no key to sign with")
 
 // Post signs an entry with the client's key, and returns once a member says that it was accepted.
 //
-// That is the one answer which carries no proof, so confirm the entry's effect with a read.
+// That is the one answer which carries no proof, so confirm the entry's effect with a read. The client goes on, in the background,
+// until an honest member has had the entry.
 // REASON_REPLAYED can mean that this very call got the entry in, through another member.
 func (c *Client) Post(ctx context.Context, entry *wire.Entry) error {
-	_, err := c.post(ctx, c.key, entry)
+	carrier, err := c.post(ctx, c.key, entry)
+	if err == nil {
+		go c.spread(carrier.accepted, carrier.member)
+	}
 	return err
 }
 
-// post returns the member that claims to have got the entry in.
-func (c *Client) post(ctx context.Context, author *identity.Key, entry *wire.Entry) (*member, error) {
+// An acceptance is a member's claim to have got an entry in.
+type acceptance struct {
+	*member
+	accepted *wire.Signed
+}
+
+func (c *Client) post(ctx context.Context, author *identity.Key, entry *wire.Entry) (*acceptance, error) {
 	if author == nil {
 		return nil, errNoKey
 	}
 	l := &letter{sign: func() *wire.Signed { return author.SignEntry(c.trust.ID, proto.CloneOf(entry)) }}
 	return ask(ctx, c, &c.writes,
-		func(ctx context.Context, m *member) (*member, error) {
+		func(ctx context.Context, m *member) (*acceptance, error) {
 			signed := l.copy()
 			_, err := m.api.Post(ctx, signed)
 			if link.Refusal(err) != nil {
 				l.discard(signed)
 			}
-			return m, err
+			return &acceptance{m, signed}, err
 		},
-		func(m *member) (*member, error) { return m, nil })
+		func(claimed *acceptance) (*acceptance, error) { return claimed, nil })
 }
 
 // letterLife is how long the same bytes are sent: twice as long as a member waits for the ledger.

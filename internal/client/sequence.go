@@ -62,7 +62,7 @@ func (p *place) useUp(ctx context.Context) error {
 		return nil
 	}
 	var (
-		carrier *member
+		carrier *acceptance
 		refusal *wire.Refusal
 	)
 	for tries := 0; ; tries++ {

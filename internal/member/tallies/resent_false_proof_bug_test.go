@@ -3,19 +3,15 @@ package tallies_test
 import (
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A hospital sends its reports again when the members change, or when it has had no answer.
 func TestOneFalseProofThatIsSentAgainKeepsNoGoodReportOut(t *testing.T) {
-	if bugtest.StillOpen(t, "S1320") {
-		return
-	}
 	r := newProvingRig(t)
 	bad, good := r.proved(0, false), r.proved(0, true)
 	if wire.ReasonOf(r.deliver(0, bad)) != wire.Reason_REASON_BAD_PROOF {
-		bugtest.SetUpFailed(t, "the false proof was not refused")
+		t.Fatal("the false proof was not refused")
 	}
 	copies := 0
 	for copies < 30 && wire.ReasonOf(r.deliver(0, bad)) == wire.Reason_REASON_BAD_PROOF {

@@ -1,9 +1,12 @@
 package tallies_test
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -21,7 +24,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// trickler stands for peers of which member 3 sends a large model as slowly as a pull allows, which takes hours.
+// zeros is a member that answers every call with a MiB of junk.
+type zeros struct{}
+
+func (zeros) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(make([]byte, 1<<20)))}, nil
+}
+
+// trickler stands for peers of which member 3 sends junk without end, and fast, in place of a large model.
 type trickler struct {
 	*membertest.Member
 	begun chan struct{}
@@ -29,6 +39,11 @@ type trickler struct {
 
 func (m trickler) PullModel(ctx context.Context, hash []byte, size int, holders func() []uint32, to io.WriterAt) error {
 	for slices.Equal(holders(), []uint32{3}) {
+		liar := &link.Link{Client: &http.Client{Transport: zeros{}}, URL: "https://member"}
+		liar.Get(ctx, "/", new(wire.Empty), 0, func(body *bufio.Reader) error {
+			_, err := io.Copy(io.Discard, body)
+			return err
+		})
 		wait.Nudge(m.begun)
 		if !wait.For(ctx, 10*time.Millisecond) {
 			return ctx.Err()
@@ -60,6 +75,11 @@ func TestALiarsRelaysHoldUpNoOtherLargeModel(t *testing.T) {
 		file    []byte
 		request *wire.SubmitRequest
 	)
+	asksForUpload := func() {
+		if err := r.Worker.Accept(t.Context(), lt.Must(r.Admit(request, false))); connect.CodeOf(err) != link.CodeUploadFirst {
+			t.Errorf("its team is not asked to upload the model: %v", err)
+		}
+	}
 	for weight := range 5 {
 		const docString = 6
 		file = protowire.AppendTag(membertest.Model(float32(weight)), docString, protowire.BytesType)
@@ -67,11 +87,13 @@ func TestALiarsRelaysHoldUpNoOtherLargeModel(t *testing.T) {
 		submission := &wire.Submission{Challenge: "sepsis", Model: wire.Hash(file), ModelBytes: uint32(len(file)), Day: ledger.Day(c.At.TimeMs)}
 		request = &wire.SubmitRequest{Submission: c.Key("ada").Sign(c.Trust.ID, submission)}
 		relay(3, request)
+		if weight == 0 {
+			<-peers.begun
+			asksForUpload() // while its junk is coming
+		}
 	}
 	<-peers.begun
-	if err := r.Worker.Accept(t.Context(), lt.Must(r.Admit(request, false))); connect.CodeOf(err) != link.CodeUploadFirst {
-		t.Errorf("its team is not asked to upload the model: %v", err)
-	}
+	asksForUpload()
 	r.Hold(file)
 	relay(1, request)
 	r.Await("its vouch", func() bool { return len(lt.Must(r.View().Agenda()).Offers) == 1 })

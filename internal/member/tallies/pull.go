@@ -6,18 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-// A pull on one member's word must have had promisingRate bytes a second in the last promisingFor, for its team not to be asked for the model.
-const promisingRate, promisingFor = 128 << 10, 3 * time.Second
 
 // A pullKey has the pull's sponsor, since a liar can make one on its word wait for hours. That must keep no other from beginning.
 type pullKey struct {
@@ -28,27 +22,13 @@ type pullKey struct {
 // A pull fetches an offered model, admits it and vouches for it.
 type pull struct {
 	pullKey
-	began    time.Time
-	end      context.CancelFunc
-	received atomic.Int64
-	lags     atomic.Bool // see watch
-	arrived  atomic.Bool // only its admission is left
+	end     context.CancelFunc
+	arrived atomic.Bool // only its admission is left
 }
 
-// isPromising reports whether the model should come without its team's help.
-func (p *pull) isPromising() bool {
-	isComing := !p.lags.Load() && float64(p.received.Load()) > promisingRate*time.Since(p.began).Seconds()
-	return p.sponsor == honestSponsor || p.arrived.Load() || isComing
-}
-
-// watch notes whether the bytes still come, until ctx ends. A quick start says nothing once the only holder has failed.
-func (p *pull) watch(ctx context.Context) {
-	for before := int64(0); wait.For(ctx, promisingFor); {
-		now := p.received.Load()
-		p.lags.Store(float64(now-before) < promisingRate*promisingFor.Seconds())
-		before = now
-	}
-}
+// isPromising reports whether the model should come without its team's help. Bytes that are still coming on one member's word
+// promise nothing, since they may be junk.
+func (p *pull) isPromising() bool { return p.sponsor == honestSponsor || p.arrived.Load() }
 
 func (l *largeModels) pullsOf(model string) (pulls []*pull) {
 	for key, p := range l.pulling.Range {
@@ -66,7 +46,7 @@ func (w *Worker) pull(o *Offer) {
 		return
 	}
 	ctx, cancel := context.WithCancel(w.life)
-	p := &pull{pullKey: key, began: time.Now(), end: cancel}
+	p := &pull{pullKey: key, end: cancel}
 	if _, begun := w.large.pulling.LoadOrStore(key, p); begun {
 		cancel()
 		return
@@ -83,12 +63,11 @@ func (w *Worker) pull(o *Offer) {
 		if w.checkDiskFor(o.Request, 2*int(o.Submission.ModelBytes)) != nil {
 			return
 		}
-		go p.watch(ctx)
 		var err error
-		if counted := link.WithProgress(ctx, &p.received); o.Submission.IsLarge() {
-			err = w.pullLarge(counted, p, o)
+		if o.Submission.IsLarge() {
+			err = w.pullLarge(ctx, p, o)
 		} else {
-			err = w.pullOrdinary(counted, p, o, owner)
+			err = w.pullOrdinary(ctx, p, o, owner)
 		}
 		if err != nil {
 			w.Log.Debug("fetching an offered model", "team", o.Team.Card.Name, "error", err)

@@ -3,6 +3,7 @@
 package schedule
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -54,8 +55,9 @@ type Scheduler struct {
 	openProofs Semaphore
 	// A task in the long or the overrun tier holds the tier in place of model memory, so that however
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
-	longTier, largeTier, overrunTier Semaphore
-	longProofTier                    proofTier
+	largeTier, overrunTier Semaphore
+	longTiers              sync.Map // of *Semaphore, by panel, since one panel's run can outlast another's lease
+	longProofTier          proofTier
 	// Heavy is the memory, in bytes, of the ordinary and long tasks whose models are heavy. Each is admitted whole, and keeps its part to the end.
 	Heavy Semaphore
 }
@@ -65,7 +67,7 @@ func New(cores int) *Scheduler {
 		modelMemory: Semaphore{Capacity: modelMemoryUnits}, bulkyMemory: Semaphore{Capacity: modelMemoryUnits},
 		admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
 		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores}, openProofs: Semaphore{Capacity: min(cores, maxRuns)},
-		longTier: Semaphore{Capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
+		longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
 		Heavy: Semaphore{Capacity: DefaultHeavyMiB << 20},
 	}
 }
@@ -76,6 +78,8 @@ type Turn struct {
 	// The ledger takes a delivery for no progress if it passes over work that is older by the
 	// stall time. No task is set back by more than a third of that.
 	Latest time.Time
+	// Panel is the one under whose lease the task runs.
+	Panel string
 }
 
 // These places are behind those of all ordinary tasks.
@@ -130,7 +134,8 @@ func (s *Scheduler) queueToFetch(t Turn, form *ledger.Form) *Permit {
 func (s *Scheduler) QueueForTier(l Tier, t Turn, form *ledger.Form, overruns int) Room {
 	switch l {
 	case Long:
-		return s.longTier.Queue(t.Due, 1, 1)
+		tier, _ := s.longTiers.LoadOrStore(t.Panel, &Semaphore{Capacity: 1})
+		return tier.(*Semaphore).Queue(t.Due, 1, 1)
 	case Large:
 		return s.largeTier.Queue(t.Due, 1, 1)
 	case Overrun:
@@ -173,6 +178,11 @@ func (s *Scheduler) QueueToReport(t Turn, ciphertexts int, inference bool, resul
 	return s.outbox.Queue(t.Due, size, size)
 }
 
+// QueueForCores is [Semaphore.Queue] for a task's cores.
+func (s *Scheduler) QueueForCores(t Turn, least, most int) *Permit {
+	return s.Cores.queueFor(t.Panel, t.Due, least, most)
+}
+
 // QueueToRun asks for cores for a run that would take one core so long.
 func (s *Scheduler) QueueToRun(t Turn, work time.Duration) *Permit {
 	cores, fewest := s.Cores.Capacity, CeilDiv(s.Cores.Capacity, maxRuns)
@@ -181,7 +191,7 @@ func (s *Scheduler) QueueToRun(t Turn, work time.Duration) *Permit {
 		cores -= fewest // it would not be interrupted, so it leaves room for light models
 	}
 	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, CeilDiv(int(work), int(d)))) }
-	return s.Cores.Queue(t.setBack(2*shortest).Due, toFinishIn(longRun), toFinishIn(briefRun))
+	return s.QueueForCores(t.setBack(2*shortest), toFinishIn(longRun), toFinishIn(briefRun))
 }
 
 func (s *Scheduler) IsLongRun(work time.Duration) bool {

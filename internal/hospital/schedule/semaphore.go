@@ -23,6 +23,7 @@ type Semaphore struct {
 type Permit struct {
 	semaphore   *Semaphore
 	due         time.Time
+	panel       string // set only among the cores
 	least, most int
 	admitted    chan struct{}
 	held        int // guarded by semaphore.mu
@@ -31,7 +32,11 @@ type Permit struct {
 // Queue asks for least, and for up to most if that much is spare and no ordinary work is waiting.
 // Nobody gets more than the capacity. The permit must be released.
 func (s *Semaphore) Queue(due time.Time, least, most int) *Permit {
-	p := &Permit{semaphore: s, due: due}
+	return s.queueFor("", due, least, most)
+}
+
+func (s *Semaphore) queueFor(panel string, due time.Time, least, most int) *Permit {
+	p := &Permit{semaphore: s, due: due, panel: panel}
 	p.queue(least, most, due.Before)
 	return p
 }
@@ -74,6 +79,13 @@ func (s *Semaphore) wantedBefore(due time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.hasWaiterBefore(due)
+}
+
+// wantedElsewhere is wantedBefore for the work of all panels but one.
+func (s *Semaphore) wantedElsewhere(panel string, due time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.waiting, func(p *Permit) bool { return p.panel != panel && p.due.Before(due) })
 }
 
 // backlog returns how much ordinary work is waiting.

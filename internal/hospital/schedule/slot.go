@@ -142,8 +142,10 @@ type Yielder struct {
 	behind time.Time
 	// due is its place once it has yielded for maxYield. If that is zero, it yields for as long as it takes.
 	due time.Time
-	// urgent reports whether the hospital would soon look stalled, so that it must not yield at all.
+	// urgent reports whether the hospital would soon look stalled on the run's panel. It then yields only to other panels' work,
+	// whose leases run meanwhile, and keeps half of the time.
 	urgent func() bool
+	panel  string
 	proof  *longProof // its room, if it is in that tier
 
 	permit *Permit
@@ -162,7 +164,7 @@ func (s *Scheduler) NewYielder(run Pauser, l Tier, t Turn, urgent func() bool) *
 	if l == Large {
 		urgent = func() bool { return false }
 	}
-	return &Yielder{cores: &s.Cores, run: run, behind: afterOrdinaryWork, due: t.Due, urgent: urgent}
+	return &Yielder{cores: &s.Cores, run: run, behind: afterOrdinaryWork, due: t.Due, urgent: urgent, panel: t.Panel}
 }
 
 // In tells the yielder the task's room, where another proof may pass it.
@@ -182,7 +184,7 @@ func (y *Yielder) mustYield() bool {
 	if y.isPassed() {
 		return y.cores.wantedBefore(whilePassed)
 	}
-	return y.cores.wantedBefore(y.behind) && !time.Now().Before(y.keepTo) && !y.urgent()
+	return y.cores.wantedBefore(y.behind) && !time.Now().Before(y.keepTo) && (!y.urgent() || y.cores.wantedElsewhere(y.panel, y.behind))
 }
 
 // Advance is a clock for [RunSlot]. It stands still while the run is paused, and runs slow while the run has
@@ -213,14 +215,18 @@ func (y *Yielder) acquire(ctx context.Context) {
 		y.permit.Release()
 	}
 	patient, cancel := ctx, func() {}
+	patience, least := maxYield, max(y.cores.Capacity/maxRuns, 1)
+	if y.urgent() {
+		patience, least = longRun, y.cores.Capacity
+	}
 	if !y.due.IsZero() {
-		patient, cancel = context.WithTimeout(ctx, maxYield)
+		patient, cancel = context.WithTimeout(ctx, patience)
 	}
 	defer cancel()
 	y.permit = y.cores.Queue(y.behind, 1, y.cores.Capacity)
 	if held, _ := y.permit.Wait(patient); held == 0 && ctx.Err() == nil {
 		y.permit.Release()
-		y.permit = y.cores.Queue(y.due, max(y.cores.Capacity/maxRuns, 1), y.cores.Capacity)
+		y.permit = y.cores.queueFor(y.panel, y.due, least, y.cores.Capacity)
 		_, _ = y.permit.Wait(ctx) // the slot sees for itself that ctx has ended
 		y.keepTo = time.Now().Add(longRun)
 	}

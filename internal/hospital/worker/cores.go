@@ -37,7 +37,7 @@ func (c *proofCores) run(ctx context.Context, s step, work func(ctx context.Cont
 		least, most = min(least, s.Parts), min(most, s.Parts)
 	}
 	if c.permit == nil {
-		c.permit = scheduler.Cores.Queue(c.turn.Due, least, most)
+		c.permit = scheduler.QueueForCores(c.turn, least, most)
 	} else {
 		c.permit.Requeue(least, most)
 	}

@@ -36,7 +36,7 @@ func (t *task) compile(ctx context.Context, spec *wire.ChallengeSpec, file []byt
 	}
 	// On a prover's only thread, compiling beside another task's time slot would take longer by that one's true time, and so show it.
 	if t.ownProver == nil && t.worker.prover.Cores == 1 {
-		core := t.worker.scheduler.Cores.Queue(t.turn.Due, 1, 1)
+		core := t.worker.scheduler.QueueForCores(t.turn, 1, 1)
 		defer core.Release()
 		if _, err := core.Wait(ctx); err != nil {
 			return err

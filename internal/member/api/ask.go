@@ -3,7 +3,10 @@ package api
 import (
 	"bytes"
 	"context"
+	"iter"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/inbox"
@@ -37,13 +40,13 @@ func (api publicAPI) Ask(ctx context.Context, sent *wire.AskRequest) (*wire.Empt
 	return new(wire.Empty), api.Inbox.Put(request)
 }
 
-// GetTrust needs no proof, since its caller has the file's hash. A member's code pins that member's own file, which is most often this one's too.
+// GetTrust needs no proof, since its caller has the file's hash. A member's code pins that member's own file, with the handovers so far.
 func (api publicAPI) GetTrust(ctx context.Context, request *wire.TrustRequest) (file *wire.TrustFile, _ error) {
 	if _, err := hashOf(request.Hash); err != nil {
 		return nil, err
 	}
 	err := api.inTurn(ctx, func() (err error) {
-		for _, genesis := range [][]byte{wire.Encode(api.Replica.Trust.Genesis), api.Inbox.Trust(request.Hash)} {
+		for genesis := range api.trustFiles(request.Hash) {
 			if genesis != nil && bytes.Equal(wire.Hash(genesis), request.Hash) {
 				file = &wire.TrustFile{Genesis: genesis}
 				return nil
@@ -53,4 +56,16 @@ func (api publicAPI) GetTrust(ctx context.Context, request *wire.TrustRequest) (
 		return err
 	})
 	return file, err
+}
+
+// trustFiles yields the encoded files that a member's code with this hash may pin: this member's own, one that it has kept, and its own as of each handover.
+func (api publicAPI) trustFiles(hash []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		genesis, handovers := proto.CloneOf(api.Replica.Trust.Genesis), api.Replica.Membership().Handovers
+		wantsMore := yield(wire.Encode(genesis)) && yield(api.Inbox.Trust(hash))
+		for known := len(handovers); wantsMore && known >= 0; known-- {
+			genesis.Handovers = handovers[:known]
+			wantsMore = yield(wire.Encode(genesis))
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/relay"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 func TestAHospitalThatReachesTooFewMembersForACoinMissesItsDeadline(t *testing.T) {
@@ -19,15 +21,28 @@ func TestAHospitalThatReachesTooFewMembersForItsFragmentsStillCounts(t *testing.
 	scoreWhileHalfCut(t, challenge.AllRecords, true)
 }
 
+// The hospital hears of nothing until it has given those members up, which takes longer than the others wait for a word from it.
+func TestAHospitalThatIsCutOffFromTheMembersItFollowsStillCounts(t *testing.T) {
+	scoreWhileCutFrom(t, challenge.AllRecords, true, func(hospitalKey []byte) int { return int(binary.BigEndian.Uint16(hospitalKey)) })
+}
+
 // scoreWhileHalfCut cuts a hospital off from four of twelve members, who are too few to call it unreachable. The stall time is an hour.
 func scoreWhileHalfCut(t *testing.T, sample challenge.ProofSample, counts bool) {
+	scoreWhileCutFrom(t, sample, counts, func([]byte) int { return 0 })
+}
+
+// scoreWhileCutFrom is that for the four members from first on.
+func scoreWhileCutFrom(t *testing.T, sample challenge.ProofSample, counts bool, first func(hospitalKey []byte) int) {
 	const halfCut = 3
 	k := newTask("sepsis", 15).withDefaults()
 	k.file.Stall, k.file.ProofSample = "1h", &sample
 	c, line := layOut(t, setup{members: 12, tasks: []*task{k}}), new(relay.End)
 	c.editSettings(c.Hospitals[halfCut], func(cfg *hospital.Config) {
 		cfg.Routes.API = map[string]string{}
-		for _, card := range c.Trust.Genesis.Members[:4] {
+		key, err := identity.ReadKey(c.Hospitals[halfCut].Key())
+		ok(t, err)
+		for i := range 4 {
+			card := c.Trust.Genesis.Members[(first(key.Public())+i)%12]
 			address, err := relay.Open(c.ctx, "127.0.0.1:0", relay.Way{Target: card.ApiAddress, Cuts: []*relay.End{line}, Caller: line, Callee: line})
 			ok(t, err)
 			cfg.Routes.API[card.Name] = address

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
@@ -65,6 +66,7 @@ type Server struct {
 	limits    *limits
 	intake    *intake
 	shrunk    *shrunkModels
+	digests   *lru.Cache[string, []byte] // of models' chunks, by the model's hash
 	standings *standings.Keeper
 }
 
@@ -74,7 +76,8 @@ func New(c Config) *Server {
 	in.fragments = assembly.NewStore()
 	in.bays[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
+	digests, _ := lru.New[string, []byte](rememberedDigests) // it refuses only a size below 1
+	return &Server{Config: c, digests: digests, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -104,7 +105,7 @@ func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave 
 type sender struct {
 	name           string
 	streams, slots int
-	heard          func() time.Time // on its newest stream
+	newest         *answerer        // that of its newest stream
 	freed          chan struct{}    // closed when slots next falls; nil if nobody waits for that
 	tokens         [2]chan struct{} // by bay; they need no lock
 }
@@ -130,9 +131,9 @@ type messages struct {
 func (in *intake) serve(ctx context.Context, hospital string, stream messages, answer func(context.Context, *wire.Request) (*wire.Answer, error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	from := in.join(hospital, stream.heard)
-	defer in.update(from, -1, 0)
 	out := &answerer{intake: in, stream: stream, wake: make(chan struct{}, 1)}
+	from := in.join(hospital, out)
+	defer in.update(from, -1, 0)
 	go out.run(ctx)
 	for number := uint64(0); ; number++ {
 		size, err := stream.next()
@@ -293,14 +294,14 @@ func (in *intake) creditLocked() int {
 	return min(max(intakeSlots/max(len(in.senders), 1), leastCredit), mostCredit)
 }
 
-func (in *intake) join(hospital string, heard func() time.Time) *sender {
+func (in *intake) join(hospital string, out *answerer) *sender {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[hospital] == nil {
 		in.senders[hospital] = &sender{name: hospital, tokens: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	}
 	in.senders[hospital].streams++
-	in.senders[hospital].heard = heard
+	in.senders[hospital].newest = out
 	return in.senders[hospital]
 }
 
@@ -315,7 +316,17 @@ func (in *intake) heard(hospital string) time.Time {
 	case from.slots > 0:
 		return time.Now()
 	default:
-		return from.heard()
+		return from.newest.stream.heard()
+	}
+}
+
+// askForPing does nothing if the hospital has no stream.
+func (in *intake) askForPing(hospital string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if from := in.senders[hospital]; from != nil {
+		from.newest.wantsPing.Store(true)
+		wait.Nudge(from.newest.wake)
 	}
 }
 
@@ -337,9 +348,10 @@ func (in *intake) update(from *sender, streams, slots int) {
 
 // An answerer writes the answers on one stream, several at a time.
 type answerer struct {
-	intake *intake
-	stream messages
-	wake   chan struct{}
+	intake    *intake
+	stream    messages
+	wake      chan struct{}
+	wantsPing atomic.Bool
 
 	mu      sync.Mutex
 	answers []*wire.Answer
@@ -366,7 +378,12 @@ func (a *answerer) add(answer *wire.Answer, slots int, urgent bool) {
 // run starts with a message that has no answers, which grants the first credit.
 func (a *answerer) run(ctx context.Context) {
 	defer a.stream.close()
-	for answers := []*wire.Answer(nil); a.stream.Send(a.intake.withCredit(answers)) == nil; {
+	for answers := []*wire.Answer(nil); ; {
+		message := a.intake.withCredit(answers)
+		message.WantsPing = a.wantsPing.Swap(false)
+		if err := a.stream.Send(message); err != nil {
+			return
+		}
 		select {
 		case <-a.wake:
 		case <-ctx.Done():

@@ -35,12 +35,13 @@ type limits struct {
 	feeds   feeds
 	scratch *fair.Pool // of the disk, for the wide receipts that are being sent
 
-	cores   *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
-	disk    *fair.Turns // for reading blobs, which need not wait behind those
-	bulk    *fair.Turns // for reading large models, which no other blob must wait behind
-	wide    *fair.Turns // for the state proofs of the widest panels: see wideProofBytes
-	ranking *fair.Turns // for the tops of long boards
-	cold    *fair.Turns // for reading the archive, whose storage may hang
+	cores     *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
+	disk      *fair.Turns // for reading blobs, which need not wait behind those
+	bulk      *fair.Turns // for reading large models, which no other blob must wait behind
+	wide      *fair.Turns // for the state proofs of the widest panels: see wideProofBytes
+	ranking   *fair.Turns // for the tops of long boards
+	cold      *fair.Turns // for reading the archive, whose storage may hang
+	digesting *fair.Turns // for reading a model through for its digests, which must not wait behind each hospital's download of it
 
 	// Each of these is by the key that signed the thing, whoever brings it.
 	posts   *fair.Rates // entries by members and organisers
@@ -91,12 +92,13 @@ func newLimits(peers, cores int) *limits {
 		},
 		scratch: fair.NewPool(768 << 20),
 
-		cores:   fair.NewTurns(max(cores/2, 2)),
-		disk:    fair.NewTurns(2),
-		bulk:    fair.NewTurns(2),
-		wide:    fair.NewTurns(1),
-		ranking: fair.NewTurns(1),
-		cold:    fair.NewTurns(2),
+		cores:     fair.NewTurns(max(cores/2, 2)),
+		disk:      fair.NewTurns(2),
+		bulk:      fair.NewTurns(2),
+		wide:      fair.NewTurns(1),
+		ranking:   fair.NewTurns(1),
+		cold:      fair.NewTurns(2),
+		digesting: fair.NewTurns(2),
 
 		posts:   fair.NewRates(50, 2000),
 		wakings: fair.NewRates(1, 4),

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/compress"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -62,6 +63,9 @@ func (m *shrunkModels) get(ctx context.Context, hash []byte, way string, read fu
 // deliverModel answers a call with a model, compressed if that pays.
 func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, from source) (*wire.Blob, error) {
 	ref := blobs.ModelIn(submission)
+	if offsetOf(ctx) == link.DigestsOffset {
+		return s.deliverDigests(ctx, string(submission.Model), ref)
+	}
 	if !compress.Suits(int(submission.ModelBytes)) || offsetOf(ctx) > 0 {
 		return s.deliverBlob(ctx, ref, from)
 	}
@@ -81,4 +85,29 @@ func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, 
 		return s.deliverBlob(ctx, ref, from)
 	}
 	return &wire.Blob{Data: form, Compressed: true}, err
+}
+
+// rememberedDigests is for how many models a member keeps the digests of their chunks, which are 4 KiB for the largest.
+const rememberedDigests = 256
+
+// deliverDigests answers a call with the digests of a model's chunks, if this member holds the model.
+func (s *Server) deliverDigests(ctx context.Context, hash string, ref blobs.Ref) (*wire.Blob, error) {
+	digests, known := s.digests.Get(hash)
+	if known {
+		return &wire.Blob{ChunkDigests: digests}, nil
+	}
+	err := s.limits.digesting.Do(ctx, accountOf(ctx).ownerOrNil(), func() error {
+		digests, known = s.digests.Get(hash) // an earlier turn may have made them
+		if known {
+			return nil
+		}
+		var chunks link.Digester
+		if err := s.Blobs.Copy(&chunks, ref); err != nil {
+			return err
+		}
+		digests = chunks.Digests()
+		s.digests.Add(hash, digests)
+		return nil
+	})
+	return &wire.Blob{ChunkDigests: digests}, err
 }

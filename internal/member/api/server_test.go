@@ -313,7 +313,7 @@ func TestStrangersAreReadAtOneRateOverAllTheirLinks(t *testing.T) {
 func TestARequestThatIsLargerThanItsCreditComesByWayOfTheDisk(t *testing.T) {
 	r := newRig(t)
 	for hospital := range 100 {
-		r.server.intake.join(fmt.Sprint("another ", hospital), time.Now)
+		r.server.intake.join(fmt.Sprint("another ", hospital), new(answerer))
 	}
 	stream := lt.Must(r.dial(r.Key("h0")).Open(t.Context(), link.RequestsStream))
 	go func() {

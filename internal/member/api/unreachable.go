@@ -14,7 +14,9 @@ const (
 	// lostAfter is how long a hospital that owes a report may send this member nothing. A running one pings
 	// at least every 2 s. It is a little under the ledger's patience, so that the members' word is there in time.
 	lostAfter = ledger.LeastUnreachableMs*time.Millisecond - 500*time.Millisecond
-	lookEvery = 200 * time.Millisecond
+	// doubtAfter is when it is asked for a ping. One that follows only members which it cannot reach does not know that it owes a report, and sends none unasked.
+	doubtAfter = 1500 * time.Millisecond
+	lookEvery  = 200 * time.Millisecond
 	// A member that could not look for this long has been paused itself, and knows nothing of that time.
 	longestBlink = time.Second
 )
@@ -48,6 +50,16 @@ func (l *lookout) look(now time.Time, owing []string, heard func(hospital string
 	return lost
 }
 
+// inDoubt returns the hospitals that the last look found quiet, but not yet lost.
+func (l *lookout) inDoubt() (names []string) {
+	for name, since := range l.quietSince {
+		if quiet := l.looked.Sub(since); doubtAfter <= quiet && quiet < lostAfter {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // WatchHospitals tells the ledger of the hospitals that this member cannot hear, until ctx ends.
 // Call it once the member has caught up.
 func (s *Server) WatchHospitals(ctx context.Context) {
@@ -74,6 +86,9 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 			}
 			return nil
 		})
+		for _, name := range l.inDoubt() {
+			s.intake.askForPing(name)
+		}
 		if err != nil || len(word.Hospitals) == 0 || time.Now().Before(nextWord) {
 			continue
 		}

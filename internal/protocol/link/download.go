@@ -184,10 +184,14 @@ func (d *downloading) inParts(ctx context.Context, member *Link) error {
 func (d *downloading) judge(ctx context.Context, member *Link, received *atomic.Int64) error {
 	wait.For(ctx, d.Preparing)
 	spell, beforeSpell := time.Now(), received.Load()
+	beforeLooks := beforeSpell
 	for look := range d.Line.watch(ctx, received, d.patience) {
 		lags, rate := look.standsStill, 0.0
 		if !lags && look.isMeasured {
 			rate = look.own
+			if classOf(d.Size) == largeClass { // the better of two trials would let bursts pass for twice their rate, for minutes
+				rate = min(rate, float64(received.Load()-beforeLooks)/look.after.Seconds())
+			}
 			d.Line.noteRate(member, look.whole)
 			lags = d.Line.drips(rate) || (d.Line.mayBeWider(rate, d.Faulty) && d.isWorthATrial(look))
 		}

@@ -27,6 +27,9 @@ type sender struct {
 }
 
 func (s sender) RoundTrip(r *http.Request) (*http.Response, error) {
+	if Offset(r) == DigestsOffset {
+		return digestsOf(s.blob), nil
+	}
 	body, w := io.Pipe()
 	go func() {
 		for rest := wire.Encode(&wire.Blob{Data: s.blob[Offset(r):]}); len(rest) > 0 && r.Context().Err() == nil; time.Sleep(time.Second) {
@@ -80,6 +83,9 @@ type neighbour struct {
 }
 
 func (n neighbour) RoundTrip(r *http.Request) (*http.Response, error) {
+	if Offset(r) == DigestsOffset {
+		return digestsOf(n.blob), nil
+	}
 	const piece, inFlight = 8 << 10, 256 << 10
 	body, w := io.Pipe()
 	context.AfterFunc(r.Context(), func() { w.CloseWithError(r.Context().Err()) })

@@ -1,0 +1,94 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// digestsOf answers a call for a blob's digests.
+func digestsOf(blob []byte) *http.Response {
+	var d Digester
+	d.Write(blob)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(wire.Encode(&wire.Blob{ChunkDigests: d.Digests()})))}
+}
+
+// A burster sends so many bytes at once, once in so many tenths of a second, and a single byte in each of the others.
+type burster struct {
+	blob         []byte
+	burst, every int
+}
+
+func (b burster) RoundTrip(r *http.Request) (*http.Response, error) {
+	if Offset(r) == DigestsOffset {
+		return digestsOf(b.blob), nil
+	}
+	body, w := io.Pipe()
+	context.AfterFunc(r.Context(), func() { w.CloseWithError(r.Context().Err()) })
+	go func() {
+		rest := wire.Encode(&wire.Blob{Data: b.blob[Offset(r):]})
+		for tenth := 0; len(rest) > 0 && wait.For(r.Context(), time.Second/10); tenth++ {
+			n := 1
+			if tenth%b.every == 0 {
+				n = min(b.burst, len(rest))
+			}
+			w.Write(rest[:n])
+			rest = rest[n:]
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+// An honest member sends the model in 12 s, and a hospital has a minute. The three liars of twelve are asked first.
+func TestLiarsCannotUseUpAHospitalsTimeToFetchAModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it hashes gigabytes")
+	}
+	blob := bytes.Repeat([]byte("model"), 24<<20)
+	junk, spoiltAtTheEnd := make([]byte, len(blob)), append(bytes.Clone(blob[:len(blob)-1]), 0)
+	digests, _ := io.ReadAll(digestsOf(blob).Body)
+	for name, liar := range map[string]burster{
+		"junk in bursts":         {junk, 13 << 20, 60},
+		"junk at full speed":     {junk, 1 << 20, 1},
+		"true bytes in bursts":   {blob, 13 << 20, 60},
+		"a false last byte":      {spoiltAtTheEnd, 420 << 10, 1},
+		"half a chunk, and then": {junk, chunkBytes / 2, 1000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var members []*Link
+			for i := range 12 {
+				var member http.RoundTripper = remembering{burster{blob, 1 << 20, 1}, digests}
+				if i < 3 {
+					member = liar
+				}
+				members = append(members, &Link{Client: &http.Client{Transport: member}, URL: "https://member"})
+			}
+			began, got := time.Now(), make(Buffer, len(blob))
+			err := pullOf(NewLine(), blob, members).Into(t.Context(), got)
+			t.Log(name, time.Since(began))
+			if took := time.Since(began); err != nil || !bytes.Equal(got, blob) || took > 45*time.Second {
+				t.Errorf("%s: got %v after %v", name, err, took)
+			}
+		})
+	}
+}
+
+// remembering is a member that has a blob's digests at hand.
+type remembering struct {
+	http.RoundTripper
+	answer []byte
+}
+
+func (m remembering) RoundTrip(r *http.Request) (*http.Response, error) {
+	if Offset(r) == DigestsOffset {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(m.answer))}, nil
+	}
+	return m.RoundTripper.RoundTrip(r)
+}

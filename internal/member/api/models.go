@@ -87,7 +87,7 @@ func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, 
 	return &wire.Blob{Data: form, Compressed: true}, err
 }
 
-// rememberedDigests is for how many models a member keeps the digests of their chunks, which are 4 KiB for the largest.
+// rememberedDigests is for how many models a member keeps the digests of their chunks, which are 32 KiB for the largest.
 const rememberedDigests = 256
 
 // deliverDigests answers a call with the digests of a model's chunks, if this member holds the model.

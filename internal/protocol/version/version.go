@@ -15,7 +15,7 @@ const (
 	Rules = 3
 
 	// OldestLink to Link are the versions of the calls between parties that this program speaks.
-	OldestLink, Link = 2, 2
+	OldestLink, Link = 2, 3
 
 	// MemberData and HospitalData are the layouts of the two kinds of data folder.
 	MemberData, HospitalData = 3, 2

@@ -44,6 +44,7 @@ The test now makes the same assertions on a fake clock (aa0dbd21). An independen
 
 **Still open: a half-cut hospital was left out.** In one of the first four whole runs, `e2e.AHospitalThatReachesTooFewMembersForItsFragmentsStillCounts` failed. The hospital reached eight of twelve members, and after 4.1 s a score was published without its cell.
 We guess that on crowded cores its turn to whole reports came after its lease had run out. The cause is not confirmed, and nothing is fixed. The test is unchanged and unmarked, so it can fail again.
+That guess was wrong: see [F240](bugs/F240-a-hospital-that-follows-only-cut-members.md), which is fixed.
 
 **An upgrade, tried as a new user would.** Version 1's scores, receipts, 106 links and folders opened whole, and 36 pending submissions were scored. The quick start, the tutorial and `make demo` worked as written.
 Figures that a page derives from an old noisy score can move, such as 100 false alarms in 1,000 patients to 92, which the changelog now says. `challenge show` forecast a sample of "about 1,828" where scores had 1,829.

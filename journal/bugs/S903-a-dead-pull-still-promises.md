@@ -26,3 +26,5 @@ That is still near the check's 30 s. Six of them are the team's wait for a membe
 
 ## Tests
 `tallies.TestATeamIsAskedForItsModelSoonAfterItsOnlyHolderFails` and `link.TestAMemberHasTimeToPassAModelOnOnlyWhileItAnswers`.
+
+The rule on rates, and the first of these tests, went with [M2](M2-one-liar-keeps-a-model-unsaved.md).

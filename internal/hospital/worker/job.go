@@ -30,7 +30,7 @@ type Place interface {
 
 func (w *Worker) newTask(job Job) *task {
 	t := &task{worker: w, coordinator: job.Coordinator, form: job.Form, set: job.Set, turn: job.Turn, place: job.Place}
-	t.turn.Panel = job.Form.Tally.Panel
+	t.turn.Panel = job.Form.Tally.GetPanel()
 	rand.Read(t.seed[:])
 	return t
 }

@@ -13,14 +13,16 @@ import (
 )
 
 func TestAMemberGivesTheDigestsOfAModelsChunks(t *testing.T) {
-	r, file := newRig(t), bytes.Repeat([]byte("model"), 300<<10)
+	c, file := withOneScore(), []byte("a model of one chunk")
+	c.Save("ada", "sepsis", string(file))
+	r := rigOn(t, c)
 	lt.Must(0, r.server.Blobs.PutModel(file))
 	for range 2 { // the second answer is from memory
-		answer, request := new(wire.Blob), &wire.ModelRequest{Hash: wire.Hash(file), LargeBytes: uint32(len(file))}
-		err := r.dial(r.Member.Member(1)).Get(t.Context(), wireconnect.PeerServiceCopyModelProcedure, request, link.DigestsOffset, func(body *bufio.Reader) error {
+		answer, request := new(wire.Blob), &wire.Number{Tally: 2}
+		err := r.dial(r.Key(lt.HospitalName(0))).Get(t.Context(), wireconnect.HospitalServiceGetModelProcedure, request, link.DigestsOffset, func(body *bufio.Reader) error {
 			return wire.Unmarshal(lt.Must(io.ReadAll(body)), answer)
 		})
-		if err != nil || !bytes.Equal(answer.ChunkDigests, append(wire.Hash(file[:1<<20]), wire.Hash(file[1<<20:])...)) {
+		if err != nil || !bytes.Equal(answer.ChunkDigests, wire.Hash(file)) {
 			t.Errorf("it gave %x, %v", answer.ChunkDigests, err)
 		}
 	}

@@ -1,0 +1,24 @@
+# H3: a run in one challenge had a healthy hospital left out of another
+
+**Status:** fixed
+
+**Found by:** an independent check of clients' histories.
+
+## How it showed
+A linear model waited 63 s behind another challenge's run of three minutes, and was scored over five of ten hospitals.
+
+## Cause
+From a quarter of its own stall time on, a long run yielded to nothing. And long runs of all panels went one at a time.
+
+## Fix
+Such a run, or proof, still yields to other panels' work, and keeps half of the time. Each panel has its own turn for long runs.
+
+## What remains
+By reading, a large run still waits for another panel's, as does a heavy model whose memory another panel's long run holds. Neither was run.
+Long proofs wait for each other too, but every lease gets their grace.
+
+## Cost
+On a hospital that another challenge keeps busy, the rest of a long run takes up to twice as long. It can have a sandbox open for each panel.
+
+## Tests
+`schedule.TestAnUrgentRunYieldsOnlyToOtherPanelsAndKeepsHalfTheTime` and `schedule.TestALongRunWaitsOnlyForThoseOfItsOwnPanel`.

@@ -29,13 +29,13 @@ func TestAHospitalThatHasStoppedLyingHoldsNoScoreUp(t *testing.T) {
 	liar := c.Hospitals[9]
 	liar.Pause()
 	s, key := c.submit(k.linear(0)), c.keyOf(liar)
-	blob := wire.Encode(key.Sign(c.Trust.ID, &wire.Report{Tally: s.tally, TallyId: s.id, Proved: []byte{1}, Inference: []byte{1}}))
 	for _, d := range c.doors(key)[2:] {
 		stream, err := d.link.Open(c.ctx, link.RequestsStream)
 		ok(t, err)
 		defer stream.Close()
 		ok(t, stream.Together(func() (err error) {
-			for range 40 {
+			for i := range 40 { // each differs, since copies are not charged for
+				blob := wire.Encode(key.Sign(c.Trust.ID, &wire.Report{Tally: s.tally, TallyId: s.id, Proved: []byte{1}, Inference: []byte{byte(i)}}))
 				err = errors.Join(err, stream.Send(&wire.Request{Is: &wire.Request_Report{Report: blob}}))
 			}
 			return err

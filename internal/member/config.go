@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -133,8 +132,7 @@ func (c *Config) lockFolder() (io.Closer, error) {
 
 // openWitness returns nil if the settings name no folder and the default cannot be written, as under a service file of version 2.
 func (c *Config) openWitness(key *identity.Key, trust *identity.Trust, log *slog.Logger) (*consensus.Witness, error) {
-	folder := cmp.Or(c.Witness, filepath.Join(filepath.Dir(c.Key), "witness"))
-	witness, err := consensus.OpenWitness(filepath.Join(folder, fmt.Sprintf("%.8x-%.8x", key.Public(), trust.ID)))
+	witness, err := consensus.OpenWitness(original.WitnessPath(c.Witness, c.Key, key.Public(), trust.ID))
 	switch {
 	case err == nil:
 		return witness, nil

@@ -38,3 +38,5 @@ By reading, an auditor whose own disk was full during a wide receipt also got a 
 
 An independent attempt on that saw none of 18 slow audits with a drop fail an honest ledger, and evidence that all had deleted was still a finding.
 But with every member's evidence damaged in place, 3 of 3 audits ended unfinished and blamed a slow link, where the client from before the second fix gave a finding. The reports are fetched inside the receipt's check, whose error is dropped.
+
+A later attempt deleted a score's reports and shares at all four members, and paused one. Both audits, with `--timeout 10s` and with the default, ended with the finding. A busy member was not tried.

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -22,7 +21,6 @@ const keepSeenEvery = 5 * time.Second
 // A forked ledger has forgotten some of the cohorts that were decrypted and some of the privacy budget
 // that was spent. Reporting to it could expose this hospital, so only its operator can decide to go on.
 func (m *Memory) Guard(ctx context.Context, log *slog.Logger, fail func(error)) {
-	m.recallCertificate()
 	var reminding sync.WaitGroup
 	defer reminding.Wait()
 	reminding.Go(func() { m.remindWhenOutOfTouch(ctx) })
@@ -30,7 +28,7 @@ func (m *Memory) Guard(ctx context.Context, log *slog.Logger, fail func(error)) 
 		if m.site.WasRefused() {
 			_, err := m.site.Read(ctx, m.site.AboutSelf()) // which believes a refusal only from f+1 members
 			if wire.ReasonOf(err) == wire.Reason_REASON_FORK {
-				m.remindOfFork(ctx)
+				m.remindAQuorum(ctx)
 				fail(fmt.Errorf("%w; this hospital will not report until its operator has done so", err))
 			}
 			if site.IsTooOld(err) {
@@ -41,7 +39,7 @@ func (m *Memory) Guard(ctx context.Context, log *slog.Logger, fail func(error)) 
 		if !m.checked.Load() {
 			continue // the folder must not come to look as if it knew of what followed a restore
 		}
-		if err := errors.Join(m.keepSeen(), m.keepCertificate()); err != nil {
+		if err := m.keep(log); err != nil {
 			log.Warn("after a restart, a fork of the ledger could go unnoticed", "error", err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,8 @@ type Memory struct {
 	ownsFolder bool   // this is the node, and not a command beside it
 	checked    atomic.Bool
 
-	keptCertificate *wire.Certificate // the one on disk; only Guard uses it
+	keptCertificate *wire.Certificate // the one on disk; after Open, only Guard uses it
+	noWitness       sync.Once
 }
 
 // Open reads the data folder, before the site has asked the members anything. Only the node owns the folder.
@@ -46,8 +48,14 @@ func Open(s *site.Site, ownsFolder bool) (*Memory, error) {
 	if err := m.retireAfterFork(); err != nil {
 		return nil, err
 	}
+	witnessed := m.recallCertificate() // first, since a running node may be writing both
 	if err := s.Client.SyncSeen(m.keptSeen); err != nil {
 		return nil, err
+	}
+	if exists(m.keptSeen) && witnessed > s.Client.Height() && original.Is(s.Data) {
+		if err := original.Unstamp(s.Data); err != nil {
+			return nil, err
+		}
 	}
 	m.recall()
 	return m, nil
@@ -130,6 +138,7 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 	if m.checked.Load() {
 		return nil
 	}
+	m.remindAQuorum(ctx) // its witness may alone know that the members have gone back too
 	restore, err := m.lastRestore(ctx, record)
 	if err != nil {
 		return fmt.Errorf("asking whether the ledger has been recovered: %w", err)
@@ -144,6 +153,12 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 		}
 		if err := errors.Join(m.noteServedEarlier(self, record), m.noteEarlier(record)); err != nil {
 			return err
+		}
+		// A witness that is still ahead is of a history that a recovery gave up.
+		if readCertificate(m.site.Witness).GetCheckpoint().GetHeight() > m.site.Client.Height() {
+			if err := m.forgetWitness(); err != nil {
+				return err
+			}
 		}
 		if err := original.Stamp(m.site.Data); err != nil {
 			return err

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -60,5 +61,33 @@ func TestAKilledHospitalRecallsItsLastReportThoughTheClockWentBack(t *testing.T)
 	lt.Must(0, errors.Join(m.keepSeen(), os.Truncate(auditlog.Path(dir), 20), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
 	if start().checked.Load() {
 		t.Error("a folder whose last report is cut short is relied on")
+	}
+}
+
+// P80
+func TestAWitnessShowsASnapshotAndKeepsTheProofOfWhatItLacks(t *testing.T) {
+	c, dir, witness := lt.New(4), t.TempDir(), filepath.Join(t.TempDir(), "witness")
+	start := func() *Memory {
+		s := &site.Site{Data: dir, Witness: witness, Client: lt.Must(client.New(c.Trust, ht.Key, link.Routes{}))}
+		t.Cleanup(s.Close)
+		return lt.Must(Open(s, true))
+	}
+	seeABlock := func() {
+		m, at := start(), c.Block().Checkpoint
+		m.site.Client.Remember(link.Seen{Height: at.Height, History: at.History})
+		m.site.Certificate.Store(c.Certify(at))
+		lt.Must(0, errors.Join(m.keep(slog.Default()), original.Stamp(dir)))
+	}
+	snapshot := t.TempDir()
+	seeABlock()
+	lt.Must(0, errors.Join(os.CopyFS(snapshot, os.DirFS(dir)), original.Stamp(snapshot)))
+	seeABlock()
+	if !start().checked.Load() {
+		t.Error("its own folder is not relied on")
+	}
+	for _, dir = range []string{snapshot, t.TempDir()} {
+		if m := start(); m.checked.Load() || m.site.Certificate.Load().GetCheckpoint().GetHeight() != c.At.Height {
+			t.Error("an old or empty folder is relied on, or has no proof of the last block")
+		}
 	}
 }

@@ -2,15 +2,12 @@ package history
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -20,33 +17,9 @@ import (
 // certificate at each start, and whenever it has lost touch with the ledger. They then decide nothing in the place of those blocks.
 
 const (
-	// certificateFile is never believed by the hospital itself, and the members check it. So losing it costs only that reminder.
-	certificateFile = "certificate"
-
 	remindAfter = 250 * time.Millisecond
 	remindEvery = 2 * time.Second
 )
-
-// recallCertificate takes the one on disk, until the ledger gives a newer.
-func (m *Memory) recallCertificate() {
-	stored, _ := os.ReadFile(filepath.Join(m.site.Data, certificateFile))
-	if certificate, err := wire.Decode[wire.Certificate](stored); err == nil && certificate.Checkpoint != nil {
-		m.keptCertificate = certificate
-		m.site.Certificate.CompareAndSwap(nil, certificate)
-	}
-}
-
-func (m *Memory) keepCertificate() error {
-	newest := m.site.Certificate.Load()
-	if newest == m.keptCertificate {
-		return nil
-	}
-	if err := durable.WriteFile(filepath.Join(m.site.Data, certificateFile), wire.Encode(newest), 0o600); err != nil {
-		return err
-	}
-	m.keptCertificate = newest
-	return nil
-}
 
 // remindWhenOutOfTouch runs until ctx ends.
 func (m *Memory) remindWhenOutOfTouch(ctx context.Context) {
@@ -66,15 +39,15 @@ func (m *Memory) remindWhenOutOfTouch(ctx context.Context) {
 	}
 }
 
-// remindOfFork is for a hospital that is about to stop. One honest member that hears it tells the rest.
-func (m *Memory) remindOfFork(ctx context.Context) {
+// remindAQuorum waits for the members' answers. One honest member that finds a fork tells the rest.
+func (m *Memory) remindAQuorum(ctx context.Context) {
 	ctx, cancel := m.site.Limit(ctx, 1)
 	defer cancel()
 	members, _ := m.site.Members()
 	_, _ = link.Gather(ctx, members, len(members)-m.site.Faulty(), nil, func(ctx context.Context, member *site.Member) (struct{}, error) {
 		m.remind(ctx, member)
 		return struct{}{}, nil
-	}) // its next start tries again
+	}) // they are reminded again after any trouble, and at the next start
 }
 
 func (m *Memory) remindAll(ctx context.Context, calls *sync.WaitGroup, calling *sync.Map) {

@@ -29,6 +29,8 @@ type Config struct {
 	// Data is the folder for what an audit needs. That includes this hospital's own
 	// results in the clear, so guard it like the records.
 	Data string `toml:"data"`
+	// Witness is a folder for one small file, by which the hospital notices that Data has gone back to a snapshot: see [original.WitnessPath].
+	Witness string `toml:"witness,omitempty"`
 
 	// Withdrawn is the file in which "tallyboard hospital withdraw" lists the patients who have withdrawn. Back it up too.
 	Withdrawn string `toml:"withdrawn,omitempty"`
@@ -128,6 +130,9 @@ func (r *Rereader) Read(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
+	if cfg.Witness != "" {
+		config.Resolve(path, &cfg.Witness)
+	}
 	if cfg.Withdrawn != "" {
 		config.Resolve(path, &cfg.Withdrawn)
 	}

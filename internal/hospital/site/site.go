@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -33,6 +34,7 @@ const (
 type Site struct {
 	Name      string
 	Data      string // the folder
+	Witness   string // a file outside it
 	Key       *identity.Key
 	Trust     *identity.Trust
 	KeptTrust string               // the path of a copy with the handovers that the hospital has seen
@@ -70,6 +72,7 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 	if err != nil {
 		return nil, err
 	}
+	s.Witness = original.WitnessPath(cfg.Witness, cfg.Key, s.Key.Public(), s.Trust.ID)
 	s.Client, err = client.New(s.Trust, s.Key, cfg.Routes)
 	if err != nil {
 		return nil, err

@@ -5,7 +5,9 @@
 package original
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -79,4 +81,10 @@ func Keep(ctx context.Context, dir string) {
 			slog.Warn("the data folder's stamp cannot be renewed; check the disk", "error", err)
 		}
 	}
+}
+
+// WitnessPath returns where a node notes how far it has come, outside its data folder. That should be on a disk which is never restored
+// with the data. Unless a folder is given, it is in "witness" beside the key's file.
+func WitnessPath(folder, keyFile string, publicKey, consortium []byte) string {
+	return filepath.Join(cmp.Or(folder, filepath.Join(filepath.Dir(keyFile), "witness")), fmt.Sprintf("%.8x-%.8x", publicKey, consortium))
 }

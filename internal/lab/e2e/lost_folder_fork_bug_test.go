@@ -61,6 +61,7 @@ func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {
 	for _, n := range c.Hospitals {
 		ok(t, os.RemoveAll(n.Data()))
 	}
+	loseWitness(t, c.Hospitals...)
 	c.restart(c.Members...)
 	c.recover()
 	c.restart(c.Hospitals...)

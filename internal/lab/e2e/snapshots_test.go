@@ -25,8 +25,8 @@ func (c *cluster) takeSnapshots(members ...*local.Node) (goBack func()) {
 }
 
 // loseWitness makes a restored snapshot one of the whole machine.
-func loseWitness(t testing.TB, members ...*local.Node) {
-	for _, n := range members {
+func loseWitness(t testing.TB, nodes ...*local.Node) {
+	for _, n := range nodes {
 		ok(t, os.RemoveAll(filepath.Join(filepath.Dir(n.Key()), "witness")))
 	}
 }
@@ -50,7 +50,7 @@ func TestWitnessesOrHospitalsStopALedgerThatHasGoneBackToSnapshots(t *testing.T)
 	c.restart(c.Members...)
 	c.forgetHistory()
 	c.grow(1)
-	c.restart(c.Hospitals[0])
+	c.wipe(c.Hospitals[0]) // which leaves its own witness
 	each(c.Members, c.awaitStopped)
 	if c.inviteWithin(watchFor) == nil {
 		t.Fatal("the ledger goes on, though a hospital has proof of blocks that it lacks")

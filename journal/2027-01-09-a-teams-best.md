@@ -19,3 +19,6 @@ Until the close, the spare budget keeps one score for each team. That goes to th
 ## Scores from before
 The rules have no floating point, so they cannot work an old merit out. Members state them after the switch, and the median of a quorum counts, as for a new score.
 To start from version 2's best instead would have kept both bugs for every challenge that is running.
+
+## A flaw in the first version
+A model that was queued as its team's best was dropped from that queue if a wider score had made it a rival meanwhile. One of 40 fresh mixed worlds showed that, and its seed, 376152615201, is now always played.

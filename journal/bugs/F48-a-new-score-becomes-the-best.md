@@ -4,6 +4,8 @@
 
 **Found by:** an independent test of upgrades, on real nodes.
 
+**Upgrade:** From version 1, switch straight to rules 3. Rules 2 still forget which of a team's old scores was its best.
+
 ## How it showed
 A team's model of version 1 had an AUROC of 0.87. After the upgrade it tried one of 0.57, and after a revocation it was ranked by that.
 

@@ -55,11 +55,18 @@ const mostProverBytes = 1280 << 20
 // ErrOtherModel is [CheckFile]'s refusal.
 var ErrOtherModel = errors.New("this is not the submitted model")
 
+// ErrOtherPair is that refusal where two models were compared.
+var ErrOtherPair = fmt.Errorf("%w of a comparison", ErrOtherModel)
+
 // CheckFile refuses a file that is not the one submitted for a tally.
 func CheckFile(t *wire.Tally, file []byte) error {
 	submission, err := ledger.SubmissionOf(t)
 	if err == nil && !bytes.Equal(wire.Hash(file), submission.Model) {
-		err = fmt.Errorf("%w, whose SHA-256 is %x", ErrOtherModel, submission.Model)
+		err = ErrOtherModel
+		if submission.Bins.GetPair() {
+			err = ErrOtherPair
+		}
+		err = fmt.Errorf("%w, whose SHA-256 is %x", err, submission.Model)
 	}
 	return err
 }

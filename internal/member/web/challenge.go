@@ -133,6 +133,9 @@ func (c *summary) Outlook() score.Outlook { return score.OutlookOf(c.ChallengeSp
 // IsOver reports whether the challenge will never take another submission.
 func (c *summary) IsOver() bool { return c.Phase == ledger.Closed || c.Phase == ledger.Withdrawn }
 
+// IsFull reports whether as many teams are invited as the privacy budget is for.
+func (c *summary) IsFull() bool { return c.Noise != nil && c.Teams >= c.Noise.Teams }
+
 // Revoked names the hospitals that report no more.
 func (c *summary) Revoked() []string { return ledger.RevokedHospitals(c.panel) }
 
@@ -143,7 +146,7 @@ func (c *summary) NeedsEveryone() bool {
 
 // Heading is the challenge's title, or its name if it has none.
 func (c *summary) Heading() string {
-	if c.Title == "" {
+	if visible(c.Title) == "" {
 		return capital(c.Name)
 	}
 	return c.Title

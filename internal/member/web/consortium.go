@@ -28,6 +28,7 @@ type health struct {
 	Hospitals              []party
 	Present                int
 	Collecting, Decrypting int
+	Held                   *ledger.Status // the oldest submission that is held, or nil
 	Lies                   []lie
 	Pager                  pager
 }
@@ -83,6 +84,10 @@ func (h *health) read(v *visit, member Member, members int) error {
 		return err
 	}
 	h.Collecting, h.Decrypting = len(agenda.Collecting), len(agenda.Decrypting)
+	h.Held, err = oldestHeld(v.view, agenda.Collecting[:min(h.Collecting, pageSize)])
+	if err != nil {
+		return err
+	}
 	directory, err := v.view.Directory()
 	if err != nil {
 		return err
@@ -103,7 +108,23 @@ func (h *health) read(v *visit, member Member, members int) error {
 	return h.readLies(v, directory.Lies)
 }
 
-// presenceOf says whether scores wait for a hospital.
+func oldestHeld(v *ledger.View, collecting []uint64) (*ledger.Status, error) {
+	for _, number := range collecting {
+		t, err := v.Tally(number)
+		if err != nil {
+			return nil, err
+		}
+		if t.Job != nil {
+			continue
+		}
+		if status, err := v.Status(t); err != nil || status.Held != "" {
+			return status, err
+		}
+	}
+	return nil, nil
+}
+
+// presenceOf says what the ledger makes of a hospital.
 func presenceOf(v *ledger.View, name string, faulty int) (string, error) {
 	hospital, err := v.Hospital(name)
 	switch {

@@ -186,5 +186,5 @@ func namesModel(s *score.Score, words string) bool {
 	if number, err := strconv.ParseUint(strings.TrimLeft(strings.TrimPrefix(words, "submission"), " #"), 10, 64); err == nil && number > 0 && (number == s.Tally || number == s.Rescores) {
 		return true
 	}
-	return strings.Contains(strings.ToLower(cmp.Or(s.Title, "submission")), words)
+	return strings.Contains(strings.ToLower(cmp.Or(visible(s.Title), "submission")), words)
 }

@@ -57,9 +57,21 @@ func functions() template.FuncMap {
 		"percent":    percent,
 		"plural":     plural,
 		"size":       size,
+		"visible":    visible,
 		"when":       when,
 		"width":      ledger.RecordWidth,
 	}
+}
+
+// visible returns a title, or "" if nothing of it would be seen.
+func visible(title string) string {
+	const blankBraille = '\u2800'
+	if !strings.ContainsFunc(title, func(r rune) bool {
+		return r != blankBraille && !unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Mark, unicode.Other_Default_Ignorable_Code_Point)
+	}) {
+		return ""
+	}
+	return title
 }
 
 func capital(words string) string {

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -30,8 +29,9 @@ type scorePage struct {
 	Covered             []string
 	Without             []string
 	NotProved           []string
-	// Status says whether it is scored again.
-	Status *ledger.Status
+	// Status says whether it is scored again, and Pending that the second score has yet to come.
+	Status  *submission
+	Pending bool
 	// Shown is the part of the score that the verifier holds against the receipt, as JSON.
 	Shown string
 }
@@ -43,7 +43,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	}
 	sc := found.Score
 	p := &scorePage{
-		Score: sc, Status: found.Status, Of: c, CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
+		Score: sc, Status: found, Of: c, CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
 	if !sc.IsPair() {
@@ -53,8 +53,13 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
+	row, err := teamRowOf(v.view, found)
+	if err != nil {
+		return nil, err
+	}
+	p.Pending = found.RescoreDue || (found.RescoredAs != 0 && row.Current == found)
 	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)
-	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Data: p})
+	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Live: v.behind || p.Pending, Data: p})
 }
 
 // addFigures is for the score of one model.

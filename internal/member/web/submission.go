@@ -20,8 +20,9 @@ type submission struct {
 	*ledger.Status
 	Saved time.Time
 	// These are set once it is published.
-	Score   *score.Score
-	Ranking estimate
+	Score         *score.Score
+	Ranking       estimate
+	HasSpareScore bool
 }
 
 func submissionOf(v *ledger.View, number uint64) (*submission, error) {
@@ -36,6 +37,10 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	s.Status, err = v.Status(t)
 	if err != nil || s.Stage != ledger.Published {
 		return s, err
+	}
+	s.HasSpareScore, err = v.HasSpareScore(t)
+	if err != nil {
+		return nil, err
 	}
 	row, err := ledger.RowOf(t)
 	if err != nil {

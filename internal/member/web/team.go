@@ -100,10 +100,9 @@ type teamRow struct {
 	Current *submission
 }
 
-func teamRowOf(v *ledger.View, number uint64) (teamRow, error) {
-	first, err := submissionOf(v, number)
-	if err != nil || first.RescoredAs == 0 {
-		return teamRow{first, first}, err
+func teamRowOf(v *ledger.View, first *submission) (teamRow, error) {
+	if first.RescoredAs == 0 {
+		return teamRow{first, first}, nil
 	}
 	second, err := submissionOf(v, first.RescoredAs)
 	if err != nil || second.Score == nil {
@@ -175,7 +174,11 @@ func (s *Site) team(v *visit) (*response, error) {
 		number, p.Newest = from, with(v.Request, "from", "")
 	}
 	for number != 0 && len(p.Submissions) < pageSize {
-		found, err := teamRowOf(v.view, number)
+		first, err := submissionOf(v.view, number)
+		if err != nil {
+			return nil, err
+		}
+		found, err := teamRowOf(v.view, first)
 		if err != nil {
 			return nil, err
 		}

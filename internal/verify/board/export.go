@@ -250,13 +250,16 @@ func (b *Board) apart(tables []target.Table) (places []int) {
 
 func number(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
 
+// plainMarks begin no formula, and no quoted cell.
+const plainMarks = "[(#<_*~!?/&:."
+
 // text keeps a spreadsheet from running someone's words as a formula, with an apostrophe before
-// anything but a letter or a digit. It does the same after each semicolon, where spreadsheets in
+// anything but a letter, a digit or a plain mark. It does the same after each semicolon, where spreadsheets in
 // much of Europe start a new cell. The ledger allows no tab or line break in a name or a title.
 func text(words string) string {
 	parts := strings.Split(words, ";")
 	for i, part := range parts {
-		if first, size := utf8.DecodeRuneInString(strings.TrimLeft(part, " ")); size > 0 && !unicode.In(first, unicode.Letter, unicode.Digit) {
+		if first, size := utf8.DecodeRuneInString(strings.TrimLeft(part, " ")); size > 0 && !unicode.In(first, unicode.Letter, unicode.Digit) && !strings.ContainsRune(plainMarks, first) {
 			parts[i] = "'" + part
 		}
 	}

@@ -96,3 +96,11 @@ func TestJSONInPiecesIsWhatTheLibraryWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestATitleThatNoSpreadsheetRunsIsLeftAsItIs(t *testing.T) {
+	for _, title := range []string{"[baseline] xgb", "#1 (best)", "lr;0.5; (l2)", "_draft"} {
+		if got := exported(t, ',', scored(t, title, []uint32{0}, 4, 1, 1, 4))[1][3]; got != title {
+			t.Errorf("%q became %q", title, got)
+		}
+	}
+}

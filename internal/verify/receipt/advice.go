@@ -21,8 +21,14 @@ func (f *Failure) Advice() string {
 		return "Use the trust file of the consortium that gave this receipt. If this is that file, do not rely on the receipt."
 	case errors.Is(f, ErrShort):
 		return `Fetch the full one with "tallyboard receipt", or to take the members' word for those proofs, give --allow-short.`
+	case f.Step == "file":
+		return `Give the ONNX file that "tallyboard train" saved with this receipt, or leave the model out. Do not rely on the receipt for this file.`
+	case errors.Is(f, proving.ErrOtherPair):
+		return "Give the .model file that was saved with the receipt, which holds both models if they were proved, or leave the model out. Do not rely on the receipt for this file."
 	case errors.Is(f, proving.ErrOtherModel):
-		return "Give the very file that was submitted, or the integer model that was saved with the receipt, or leave the model out. Do not rely on the receipt for this file."
+		return "Give the very file that was submitted, or the integer model that was saved with the receipt, or leave the model out. " +
+			`If this file came from "tallyboard model export", check the receipt with the .model file, export that again with --submission, and compare the two exports. ` +
+			"Do not rely on the receipt for this file otherwise."
 	case f.Step == "ledger":
 		return "See that this is the file that was saved as the receipt, and that it is complete. If it is, do not rely on it."
 	}

@@ -138,12 +138,14 @@ function describe(form, proved) {
     ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
     ["Hospitals", subject.hospitals.toSorted().join(", ")],
   ];
+  if (score) facts.push(...natureOf(score));
   if (score) facts.push(["Inference", score.proof.words + (proved.inference_checked ? " The proofs were checked here." : score.inference_proved ? " That is on a quorum’s word." : "")]);
   if (score) facts.push(["Warning", score.warning], ...figuresOf(score));
   // With one table, its figures are those above.
-  for (const table of score?.tables?.length > 1 ? score.tables : []) {
-    facts.push([table.name, figuresOf(table).map((figure) => figure.join(" ")).join("; ")]);
-  }
+  const tables = (score?.comparison ?? score)?.tables ?? [];
+  const inOneLine = (part) => figuresOf(part).map((figure) => figure.join(" ")).join("; ");
+  for (const table of tables.length > 1 ? tables : []) facts.push([table.name, inOneLine(table)]);
+  for (const group of score?.subgroups ?? []) facts.push([`${group.column}: ${group.value}`, inOneLine(group)]);
   add(place, "h2", "What it proves");
   const list = add(place, "dl");
   list.classList.add("facts");
@@ -156,15 +158,36 @@ function describe(form, proved) {
   for (const limit of proved.not_proved) add(limits, "li", limit);
 }
 
-function figuresOf({ metrics, could_move: couldMove }) {
+// natureOf says what kind of score it is, which its figures cannot be read without.
+function natureOf({ comparison, coverage, privacy }) {
+  const noise = () => `With noise of σ ${privacy.sigma.toFixed(1)} in each count, which the intervals include. ` +
+    `With this score, ε ${(privacy.epsilon_spent ?? 0).toPrecision(3)} of ${privacy.epsilon} was spent.`;
+  return [
+    ["Left out", coverage < 1 ? `Some hospitals: those above hold ${Math.floor(1000 * coverage) / 10}% of the enrolled records.` : undefined],
+    ["Compares", comparison && "Two models on the same patients. It is not ranked."],
+    ["Counts", privacy.sigma > 0 ? noise() : "With no noise."],
+  ];
+}
+
+// figuresOf takes a score, a table or a subgroup, of one model or of two.
+function figuresOf(part) {
+  const { metrics, could_move: couldMove } = part;
   const span = (ends) => ends.map((end) => end.toFixed(4)).join(" to ");
   const titleOf = (name) => name.replace("c_index", "C-index").replaceAll("_", " ").replace("r2", "R²")
     .replace(/\b(auroc|ppv|npv|mcc|f1|mae|rmse)\b/, (initials) => initials.toUpperCase());
+  const leeway = (name) => couldMove?.[name] === undefined ? "" : ` ± ${couldMove[name].toFixed(4)} if misreported`;
+  const compared = part.comparison ?? part;
+  if ("differences" in compared) {
+    const differences = (compared.differences ?? []).map(({ metric, first, second, difference, interval }) => {
+      const own = typeof first === "number" && typeof second === "number" ? `${first.toFixed(4)} and ${second.toFixed(4)}, ` : "";
+      return [titleOf(metric), `${own}first less second ${difference.toFixed(4)} (${span(interval)})${leeway(metric)}`];
+    });
+    return [...differences, ...(compared.left_out ?? []).map((name) => [titleOf(name), "left out"])];
+  }
   const given = Object.entries(metrics).filter(([, value]) => typeof value === "number").map(([name, value]) => {
     const interval = metrics.intervals?.[name] ? ` (${span(metrics.intervals[name])})` : "";
-    const leeway = couldMove?.[name] === undefined ? "" : ` ± ${couldMove[name].toFixed(4)} if misreported`;
     const unbinned = metrics.enclosures?.[name] ? `; ${span(metrics.enclosures[name])} without bins` : "";
-    return [titleOf(name), value.toFixed(4) + interval + leeway + unbinned];
+    return [titleOf(name), value.toFixed(4) + interval + leeway(name) + unbinned];
   });
   return [...given, ...Object.entries(metrics.left_out ?? {}).map(([name, reason]) => [titleOf(name), `left out, because ${reason}`])];
 }

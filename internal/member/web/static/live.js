@@ -5,6 +5,12 @@ const interval = 2000;
 const main = document.querySelector("main");
 const trouble = document.getElementById("trouble");
 let version;
+let hurry; // ends the wait for the next update
+
+// Going back shows a page as it was left.
+addEventListener("pageshow", ({ persisted }) => {
+  if (persisted || performance.getEntriesByType("navigation")[0]?.type === "back_forward") hurry?.();
+});
 
 document.addEventListener("click", ({ target }) => {
   if (target.matches(".live")) target.ariaPressed = target.ariaPressed !== "true";
@@ -12,7 +18,10 @@ document.addEventListener("click", ({ target }) => {
 
 async function follow() {
   while ("live" in main.dataset) {
-    await new Promise((resolve) => setTimeout(resolve, interval));
+    await new Promise((resolve) => {
+      hurry = resolve;
+      setTimeout(resolve, interval);
+    });
     if (document.hidden || document.querySelector(".live")?.ariaPressed === "false") continue;
     const problem = await refresh().catch(() => "This member cannot be reached");
     const message = problem ? `${problem}. What you see may be out of date. Trying again…` : "";
@@ -37,7 +46,7 @@ async function refresh() {
 const kept = new Set(["open", "aria-pressed"]);
 
 function morph(old, next) {
-  if (old.isEqualNode(next)) return;
+  if (old.isEqualNode(next) || old.matches?.(".verifier")) return; // a verdict is the visitor's too
   if (old.nodeType !== Node.ELEMENT_NODE) {
     old.nodeValue = next.nodeValue;
     return;

@@ -1,0 +1,142 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// saveAs saves one of ada's submissions to flu, and returns its number.
+func (m *member) saveAs(title string, bins *wire.Bins) uint64 {
+	submission := lt.Must(wire.Decode[wire.Submission](m.Submission("ada", "flu", title, ledger.Day(m.At.TimeMs)).Payload))
+	submission.Title, submission.Bins = title, bins
+	signed := m.Key("ada").Sign(m.Trust.ID, submission)
+	lt.Must(m.View().CheckSubmission(signed))
+	m.Accept(m.Vouches(m.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: signed}}, ClockMs: m.At.TimeMs})...)
+	return lt.Must(m.View().Agenda()).Tallies
+}
+
+func (m *member) inBrowser(address string) *webtest.Browser {
+	browser, server := webtest.Start(m.t), httptest.NewServer(m.site)
+	m.t.Cleanup(server.Close)
+	browser.Open(server.URL + address)
+	return browser
+}
+
+func TestTheConsortiumsPageSaysWhyAScoreIsHeld(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, busyLedger().Clone())
+	m.omits("/consortium", "is held:")
+	vouch := &wire.Vouch{FalseReports: []*wire.ReportRef{lt.MadeUp(2, 4, "")}}
+	for seat := range uint32(4) {
+		vouch.Reports = append(vouch.Reports, lt.MadeUp(2, seat, ""))
+	}
+	m.Accept(m.Vouches(m.Quorum(), vouch)...)
+	m.says("/consortium", http.StatusOK, "h4 Absent", "is held: "+lt.Must(m.View().Status(m.Tally(2))).Held)
+	m.omits("/consortium", "stopped waiting", "not left out")
+}
+
+func TestNoPagePromisesASecondScoreThatTheBudgetCannotPayFor(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	m.Launch(m.NoisySpec("flu", 4, 5), slices.Repeat([]uint64{20}, 10), "ada")
+	number := m.Save("ada", "flu", "narrow")
+	for asked := -1; m.Tally(number).Seal == nil; m.BlockAt(m.At.TimeMs+500, m.NextProposer()) {
+		if widenings := int(m.Tally(number).Widenings); widenings > asked {
+			reports := new(wire.Vouch)
+			for seat := range uint32(5) {
+				reports.Reports = append(reports.Reports, m.Keep(number, seat, m.Report(number, seat)))
+			}
+			m.Accept(m.Vouches(m.Quorum(), reports)...)
+			asked = widenings
+		}
+	}
+	m.Publish(number)
+	for seat := uint32(5); seat < 10; seat++ {
+		m.Accept(m.Working(lt.HospitalName(seat)))
+	}
+	if !lt.Must(m.View().Status(m.Tally(number))).RescoreDue {
+		t.Fatal("no second score is waiting")
+	}
+	m.says("/teams/ada", http.StatusOK, "which it has not now")
+	m.says("/submissions/1", http.StatusOK, "which it has not now")
+}
+
+func TestRulesAndRanksSayWhatTheyCount(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	m.Launch(m.NoisySpec("flu", 2, 3), slices.Repeat([]uint64{2000}, 5), "ada")
+	m.says("/challenges/flu/about", http.StatusOK, "Submissions 3 in all for each team", "for an invitation code")
+	m.Accept(m.Invite("flu", "bob"))
+	m.says("/challenges/flu/about", http.StatusOK, "Every place is taken")
+	m.omits("/challenges/flu/about", "for an invitation code")
+
+	m.Score("ada", "flu", "model")
+	m.says("/challenges/flu", http.StatusOK, "Team’s rank")
+	m.says("/challenges/flu?show=all", http.StatusOK, "Score’s rank")
+	for _, address := range []string{"/challenges/flu", "/teams/ada", "/submissions/1"} {
+		m.says(address, http.StatusOK, "ranked as "+figure(*lt.Must(submissionOf(m.View(), 1)).Score.RankBound))
+	}
+}
+
+func TestATitleThatShowsNothingGivesWayToTheNumber(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	m.Launch(m.Spec("flu"), slices.Repeat([]uint64{10}, 5), "ada")
+	for _, title := range []string{"   ", "\u200b", "\u3164\u00a0", "\u2800\ufe0f"} {
+		number := m.saveAs(title, nil)
+		m.scoreOver(5, 30, number)
+		for _, address := range []string{"/challenges/flu?show=all", "/challenges/flu?q=submission", "/teams/ada", fmt.Sprint("/submissions/", number)} {
+			m.says(address, http.StatusOK, fmt.Sprint("Submission ", number))
+		}
+	}
+}
+
+func TestAComparisonAndItsNoiseAreNamedWhereverTheyAreShown(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	spec := m.NoisySpec("flu", 1, 2)
+	spec.Targets[0].Bins = 2
+	spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: "sex", Values: []string{"f", "m"}}}, 5
+	m.Launch(spec, slices.Repeat([]uint64{2000}, 5), "ada")
+	bins := binning.Between(0.5)
+	bins.Pair, bins.Second = true, binning.Between(0.5)
+	number := m.saveAs("two", bins)
+	m.Collect(number)
+	m.Publish(number)
+	m.says("/teams/ada", http.StatusOK, "Not ranked, because it compares two models")
+
+	path, browser := filepath.Join(t.TempDir(), "pair.receipt"), m.inBrowser("/verify")
+	lt.Must(0, os.WriteFile(path, wire.Encode(m.Consortium.Receipt(number)), 0o600))
+	browser.Choose("receipt", path)
+	webtest.Eval[bool](browser, `!document.querySelector(".verifier").requestSubmit()`)
+	s := lt.Must(submissionOf(m.View(), number)).Score
+	for _, words := range []string{
+		"Two models on the same patients", fmt.Sprintf("first less second %.4f", s.Comparison.Differences[0].Difference), fmt.Sprintf("σ %.1f", s.Privacy.Sigma), "sex: f",
+	} {
+		browser.Await(".proved", words)
+	}
+}
+
+func TestAScoresPageDropsItsNoticeAndKeepsItsVerdict(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, busyLedger().Clone())
+	m.behind.Store(true)
+	browser := m.inBrowser("/submissions/1")
+	webtest.Eval[bool](browser, `!document.querySelector(".verifier").requestSubmit()`)
+	browser.Await(".verdict", "The receipt is valid")
+	browser.Await("main > :first-child", "cannot confirm")
+	m.behind.Store(false)
+	browser.Await("main > :first-child", "submission 1")
+	browser.Await(".verdict", "The receipt is valid")
+}

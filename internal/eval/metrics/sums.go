@@ -134,8 +134,15 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 			below, above := c.rounding(l, estimates)
 			reach, ofNoise := float64(z*math.Sqrt(square(e.deviation)+variance/records)), float64(z*e.deviation)
 			m.set(metric, e.mean, reach+below, reach+above)
+			var most float64
+			if l.Figure == loss.HD95 && !c.Version2 {
+				most = max(l.Most, e.mean) // noise can put the figure itself past the cap
+			}
+			m.endAt(l.Figure, most)
 			if c.Signed != nil {
-				doubts[l.Figure] = metric.doubtOfSum(t, e, stepOf(l))
+				d := metric.doubtOfSum(t, e, stepOf(l))
+				d.most = most
+				doubts[l.Figure] = d
 			}
 			ends := metric.around(e.mean, ofNoise+below, ofNoise+above)
 			if ofTable, found := m.Enclosures[l.Figure]; found {
@@ -177,6 +184,13 @@ func (m Metric) doubtOfSum(t *table, e estimate, step float64) doubt {
 func (m *Metrics) set(metric *Metric, value, below, above float64) {
 	delete(m.LeftOut, metric.Name)
 	*metric.field(m), m.Intervals[metric.Name] = new(metric.finish(value)), metric.around(value, below, above)
+}
+
+// endAt cuts a figure's interval off at the most that the figure can be, unless that is 0.
+func (m *Metrics) endAt(name string, most float64) {
+	if ends := m.Intervals[name]; most > 0 {
+		m.Intervals[name] = Interval{ends[0], min(ends[1], most)}
+	}
 }
 
 // around keeps its width where noise has taken a value below the least that is possible.

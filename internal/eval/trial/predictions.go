@@ -35,6 +35,9 @@ type Scale struct {
 
 // Predict runs a model on some records. Its errors are as those of [Run].
 func Predict(ctx context.Context, spec *wire.ChallengeSpec, file []byte, set *records.Set) (*Predictions, error) {
+	if len(target.WithoutMasks(spec.Targets)) == 0 {
+		return nil, fmt.Errorf(`%s predicts only masks, which do not fit a table; "tallyboard model check" gives their figures on the sample`, spec.Name)
+	}
 	admitted, err := model.Admit(file, model.TaskOf(spec))
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model would be refused: %v", err)

@@ -195,7 +195,7 @@ func (c Counts) Curves() *Curves {
 	case c.Kind != target.Risk:
 		return nil
 	case c.Signed != nil:
-		return c.Signed.Curves(c.Bins)
+		return c.Signed.curves(c.Bins, c.Version2)
 	}
 	return CurvesOf(c.Histogram, c.Bins)
 }

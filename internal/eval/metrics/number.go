@@ -182,7 +182,12 @@ func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 		reach *= nearLimit(deviation, tolerated)
 	}
 	within := func(value float64) float64 { return min(max(value, t.truth(0)), t.truth(len(counts)-1)) }
-	p.Interval, p.Observed = Interval{within(p.Observed - reach), within(p.Observed + reach)}, within(p.Observed)
+	ends := Interval{p.Observed - reach, p.Observed + reach}
+	for row := 0; row < len(counts) && !t.version2; row++ { // each truth may be at either end of its row
+		low, high := t.truthRange(row)
+		ends = Interval{ends[0] + float64(counts[row]*(low-t.truth(row)))/records, ends[1] + float64(counts[row]*(high-t.truth(row)))/records}
+	}
+	p.Interval, p.Observed = Interval{within(ends[0]), within(ends[1])}, within(p.Observed)
 	p.Predicted = min(max(p.Predicted, t.risk(from)), t.risk(to-1))
 	for i := range p.Quartiles {
 		p.Quartiles[i] = shortest(t.target.Grid[quantile(counts, float64(i+1)/4)])

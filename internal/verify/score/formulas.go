@@ -20,10 +20,10 @@ func applyFormulas(spec *wire.ChallengeSpec, row *wire.Row, counts []metrics.Cou
 	if err := version.Figures.Check(row.Figures); err != nil {
 		return nil, nil, err
 	}
+	for i := range counts {
+		counts[i].Version2 = row.Figures <= 2 // version 1 has the same curves
+	}
 	if row.Figures > 1 {
-		for i := range counts {
-			counts[i].Version2 = row.Figures == 2
-		}
 		tables, err := metrics.Score(counts...)
 		return tables, tables, err
 	}

@@ -22,8 +22,9 @@ pack "tallyboard-team-$here" bin/tallyboard bin/lib
 pack "tallyboard-hospital-$here" bin/tallyboard bin/tallyboard-hospital bin/lib deploy/systemd/tallyboard-hospital.service
 pack "tallyboard-member-$here" bin/tallyboard bin/tallyboard-member deploy/systemd/tallyboard-member.service
 pack "tallyboard-lab-$here" bin/tallyboard bin/tallyboard-{hospital,member,lab} bin/lib workloads
+# On arm64, Go would fuse products with sums, which changes the last bits of published figures.
 for target in darwin-arm64 darwin-amd64 windows-amd64; do
-	CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -ldflags='-s -w' -o "$work/$target/" ./cmd/tallyboard
+	CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -gcflags=all=-d=fmahash=qn -ldflags='-s -w' -o "$work/$target/" ./cmd/tallyboard
 	pack "tallyboard-team-$target" "$work/$target"/*
 done
 

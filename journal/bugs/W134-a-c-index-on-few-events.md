@@ -8,6 +8,8 @@
 By [figures that are true by construction](../2027-01-08-figures-of-the-step-model.md), which changed the promise. `challenge.TestHoweverTimesAreHeapedTheCIndexIsHarrellsOnTheGrid` holds it.
 Scores of version 1 keep their figures. The fixes and tests below are those of version 1, and left this: By chance, about one C-index in 9,000 is from 0.005 to 0.0065 too low, and one in 2,000 for a good model on only 400 records.
 
+In version 3, the interval also covers the C-index on exact times, if the model orders the pairs within one interval no worse than chance. In 8 intervals, three in ten of version 2's missed that, as `score.TestEveryIntervalThatIsShownCovers` shows with `-figures 2`.
+
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
 

@@ -1,6 +1,6 @@
 # W480: bins go to the gap between a feature's two clusters
 
-**Status:** fixed. The figure is exactly that of the model in its bins, and one `--refit` brings it within 0.002 of the unbinned AUROC and 0.01 of its average precision.
+**Status:** open. With noise, a model's few bins can lower its average precision by 0.04 or more, and the score has no enclosure to say so.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -60,3 +60,16 @@ There is no fix.
 ## How it was closed
 What was left after the above: If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal.
 It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).
+
+## Why it is open again
+The figure is exactly that of the model in its bins, but is below that of the team's own model for nearly every model. Most of that is not lost order. scikit-learn gives all the tied records of a bin the precision at its end,
+where version 1 interpolated. These are for a logistic model on 50,000 made-up records, with 2% positives:
+
+| bins | without bins | in a random order within each bin | tied, as it is scored |
+| --- | --- | --- | --- |
+| 128 | 0.279 | 0.280 | 0.276 |
+| 32 | 0.279 | 0.270 | 0.253 |
+| 16 | 0.279 | 0.270 | 0.239 |
+
+With commoner outcomes, 128 bins cost 0.004 too, and a random order nothing. AUROC moved by at most 0.002. Interpolating would break the promise that each figure is scikit-learn's on the step model.
+With exact counts the enclosure shows the gap. `score.TestAScoreWithNoiseSaysWhatItsBinsCostInAveragePrecision` shows that with noise nothing does, and is marked as expected to fail.

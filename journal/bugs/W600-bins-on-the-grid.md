@@ -23,3 +23,7 @@ Moving quantiles to the nearest midpoints was about 4% worse than that at 0.99.
 ## Tests
 `challenge.TestMovingBinsOntoTheGridDoesNotFlatterAClippedError`, `challenge.TestSummedErrorsAreCoveredAtAnyNoise`, and on real nodes `python/tests/test_losses.py`.
 `metrics.TestMovingBinsOntoTheGridFlattersNoErrorInAChallengeOfVersion1` failed before the rounding, and `metrics.TestFittedBinsLeaveLittleToGainOnAGridOfVersion1` measures the cuts.
+
+## In version 3
+Such an MAE could still be 18% below the real one, outside its interval. The interval of each error now allows for every truth lying at the worse end of its row. The figure stays that on the grid: leaving it out would take the ranks of the best models alone.
+`score.TestEveryIntervalThatIsShownCovers` holds it to the exact truths, and fails with `-figures 2`.

@@ -4,7 +4,7 @@
 
 **Found by:** an independent test of noise.
 
-**Upgrade:** Scores of version 3 have wider intervals where noise or a small class bends a figure, and leave out more figures at an operating point. Older scores keep theirs, and list `errata`, which also end their `warning` and are the last column of the CSV.
+**Upgrade:** Scores of version 3 have wider intervals where noise or a small class bends a figure, and leave out more figures at an operating point. Older scores keep theirs, and list `errata`, which are also the CSV's new last column, `erratum`.
 
 ## How it showed
 On 10,000 records with a σ of 35 and a specificity of 0.99, nine scores of 40 gave the figure, and all nine intervals missed. With exact counts on 300 records, a quarter to two fifths missed.

@@ -60,8 +60,8 @@ func writeComparison(w io.Writer, s *score.Score) {
 	for _, g := range s.Subgroups {
 		writeDifferences(w, g.Column+": "+g.Value, g.Comparison.Compared, g.CouldMove)
 	}
-	if s.Warning != "" {
-		cli.Wrap(w, "", s.Warning)
+	if cautions := s.Cautions(); cautions != "" {
+		cli.Wrap(w, "", cautions)
 	}
 	fmt.Fprintln(w)
 	cli.Wrap(w, "", score.ComparisonWords+" "+s.Proof.Words)

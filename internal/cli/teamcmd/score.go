@@ -45,8 +45,8 @@ func writeScore(w io.Writer, s *score.Score) {
 	if s.Privacy.HasNoise() {
 		fmt.Fprintln(w, "These counts have noise, and one that fell below 0 is shown as 0.")
 	}
-	if s.Warning != "" {
-		cli.Wrap(w, "", s.Warning)
+	if cautions := s.Cautions(); cautions != "" {
+		cli.Wrap(w, "", cautions)
 	}
 	writeSubgroups(w, s)
 	fmt.Fprintln(w)

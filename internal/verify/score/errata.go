@@ -59,9 +59,11 @@ func (s *Score) addErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire
 		s.AllErrata = append(s.AllErrata, g.listErrata(Erratum{Column: g.Column, Value: g.Value})...)
 	}
 	s.Erratum = s.erratum()
-	s.Warning = strings.TrimSpace(s.Warning + " " + s.Erratum)
 	return nil
 }
+
+// Cautions returns the score's warning and then its erratum, or is empty. Say this wherever the figures are shown.
+func (s *Score) Cautions() string { return strings.TrimSpace(s.Warning + " " + s.Erratum) }
 
 // listErrata returns those of the result and of its tables, given one that names its subgroup.
 func (r *Result) listErrata(of Erratum) (all []Erratum) {

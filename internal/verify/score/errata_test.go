@@ -41,10 +41,10 @@ func TestAnOlderScoreKeepsItsFiguresAndHasErrata(t *testing.T) {
 		says := func(e Erratum) bool { return e.Figure == c.figure && strings.Contains(e.Words, c.want) }
 		var read Score
 		must(0, json.Unmarshal(must(json.Marshal(old)), &read))
-		if c.want == "" && (read.AllErrata != nil || read.Warning != "") {
+		if c.want == "" && (read.AllErrata != nil || read.Cautions() != "") {
 			t.Errorf("%s: a sound score has the errata %v, and the warning %q", c.kind, read.AllErrata, read.Warning)
 		}
-		if c.want != "" && (!slices.ContainsFunc(read.AllErrata, says) || read.Erratum == "" || !strings.HasSuffix(read.Warning, read.Erratum)) {
+		if c.want != "" && (!slices.ContainsFunc(read.AllErrata, says) || read.Erratum == "" || !strings.HasSuffix(read.Cautions(), read.Erratum)) {
 			t.Errorf("%s: got the errata %v, and the warning %q", c.kind, read.AllErrata, read.Warning)
 		}
 		if _, isKept := figuresIn(&old.Result)[c.figure]; !isKept && c.figure != "sigma" && c.figure != "" {

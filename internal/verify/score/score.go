@@ -38,9 +38,9 @@ type Score struct {
 
 	// Privacy says whether the counts are exact or have noise.
 	Privacy Privacy `json:"privacy"`
-	// Warning is [Score.NoiseWarning] and then Erratum, for those who read the JSON.
+	// Warning is [Score.NoiseWarning], for those who read the JSON.
 	Warning string `json:"warning,omitempty"`
-	// AllErrata lists those of the whole, of each table and of each subgroup. Erratum has them in words, to be said wherever the figures are shown.
+	// AllErrata lists those of the whole, of each table and of each subgroup. Erratum has them in words.
 	AllErrata []Erratum `json:"errata,omitempty"`
 	Erratum   string    `json:"erratum,omitempty"`
 

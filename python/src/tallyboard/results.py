@@ -336,10 +336,16 @@ class Score(Result):
             raw=raw,
         )
 
+    @property
+    def cautions(self) -> tuple[str, ...]:
+        """Which figures are left out, and what is now known to be wrong with those of an older version."""
+        return tuple(self.raw[key] for key in ("warning", "erratum") if key in self.raw)
+
     def __repr__(self) -> str:
         lines = [
             f"Submission {self.number} of {self.team} to {self.challenge}, over {len(self.hospitals)} hospitals "
-            f"with {self.records} records"
+            f"with {self.records} records",
+            *self.cautions,
         ]
         if self.comparison is not None:
             words = "It compares two models, and is not ranked. A difference is the first less the second."

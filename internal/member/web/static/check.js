@@ -140,7 +140,7 @@ function describe(form, proved) {
   ];
   if (score) facts.push(...natureOf(score));
   if (score) facts.push(["Inference", score.proof.words + (proved.inference_checked ? " The proofs were checked here." : score.inference_proved ? " That is on a quorum’s word." : "")]);
-  if (score) facts.push(["Warning", score.warning], ...figuresOf(score));
+  if (score) facts.push(["Warning", score.warning], ["Erratum", score.erratum], ...figuresOf(score));
   // With one table, its figures are those above.
   const tables = (score?.comparison ?? score)?.tables ?? [];
   const inOneLine = (part) => figuresOf(part).map((figure) => figure.join(" ")).join("; ");

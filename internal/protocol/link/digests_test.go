@@ -36,7 +36,7 @@ func (b burster) RoundTrip(r *http.Request) (*http.Response, error) {
 		rest := wire.Encode(&wire.Blob{Data: b.blob[Offset(r):]})
 		for tenth := 0; len(rest) > 0 && wait.For(r.Context(), time.Second/10); tenth++ {
 			n := 1
-			if tenth%b.every == 0 {
+			if tenth%b.every == min(25, b.every-1) { // the first burst falls in the first trial
 				n = min(b.burst, len(rest))
 			}
 			w.Write(rest[:n])

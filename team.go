@@ -147,7 +147,7 @@ func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, 
 	switch err := cmp.Or(checkOrder(m, e.Outputs), m.CheckRisks(e.Risks)); {
 	case err != nil:
 		return nil, badModel(err)
-	case target.WithBins(target.Tables(m.Spec.Targets)) == 0 || len(e.Risks) > 0:
+	case target.WithBins(target.Tables(m.Spec.Targets)) == 0 || (len(e.Risks) > 0 && (m.Spec.Sample == nil || m.Integer == nil)):
 		return m.Fit(m.SamplesOf(e.Risks), nil), nil
 	case m.Spec.Sample == nil || m.Integer == nil:
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
@@ -159,6 +159,9 @@ func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, 
 	if err := m.CheckRisksOn(sample); err != nil {
 		return nil, badModel(err)
 	}
+	if len(e.Risks) > 0 {
+		return m.Fit(m.SamplesOf(e.Risks), nil), nil
+	}
 	return m.FitOn(sample, nil, nil)
 }
 
@@ -167,10 +170,12 @@ func checkOrder(m *prepare.Model, outputs []string) error {
 	if len(m.Spec.Targets) == 1 || m.Original == nil {
 		return nil
 	}
-	switch named, err := m.Original.NamesItsTargets(outputs); {
+	named, errTargets := m.Original.NamesItsTargets(outputs)
+	masksNamed, errMasks := m.Original.NamesItsMasks(outputs)
+	switch err := cmp.Or(errTargets, errMasks); {
 	case err != nil:
 		return fmt.Errorf("the model was not sent, because %w", err)
-	case !named:
+	case !named || !masksNamed:
 		return errors.New("the model's outputs are not named after the targets; give Outputs, with the labels that they are for")
 	}
 	return nil

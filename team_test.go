@@ -51,3 +51,15 @@ func TestAnEntrysRisksPlaceItsBins(t *testing.T) {
 		t.Errorf("the edges are %v", bins.Edges)
 	}
 }
+
+func TestARawLogitIsRefusedThoughTheEntryHasRisks(t *testing.T) {
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	b, width := onnx.NewBuilder(), len(must(team.client.Terms(t.Context(), "mortality")).Features)
+	weights := b.Constant(onnx.NewTensor(slices.Repeat([]float32{1}, width), width, 1))
+	b.Output(b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, width), weights}), onnx.DataType_FLOAT, 1)
+	_, _, err := team.prepare(t.Context(), Entry{Challenge: "mortality", Model: b.Model().Bytes(), Risks: []float32{0.1, 0.4, 0.7}})
+	if wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
+		t.Errorf("got %v", err)
+	}
+}

@@ -25,3 +25,5 @@ Nothing.
 ## Attempts to break the fix
 Thirteen files from pyarrow were read. Durations were refused as categories, as an index and in format 1.0, and so were dates and decimals. Periods were not: see [W91](W91-periods-as-ordinals.md).
 A file that is written with `store_schema=False` says nowhere that its integers are ticks, so they are read as they are.
+
+No reader can mend that, since such a file is the same as one of plain integers, and pyarrow itself reads integers back. No writer but DuckDB is known to pack deltas in 33 bits.

@@ -94,6 +94,8 @@ QUICK = {
     ("rare", "linear splines"): True,
     ("rare", "XGBClassifier dart"): True,
     ("rare", "LGBMClassifier rf"): True,
+    ("rare", "XGBClassifier gblinear"): True,
+    ("rare", "VotingClassifier"): True,
     ("unscaled", "SGDClassifier"): True,
     ("unscaled", "Perceptron"): True,
     ("three", "LinearSVC"): False,
@@ -143,7 +145,7 @@ def test_a_model_is_published_as_it_predicts_or_not_sent(world: World, name: str
         print("not sent:", error)
         return
     if "number" in kind:
-        assert score.metrics["mae"] == pytest.approx(abs(predicted - test.label).mean(), rel=0.005)
+        assert score.metrics["mae"] == pytest.approx(abs(predicted.clip(0, 40) - test.label).mean(), rel=0.005)
         return
     assert score.metrics["accuracy"] == pytest.approx(np.mean(predicted == test.label), abs=0.003)
     if kind == "classes":

@@ -2,6 +2,8 @@
 
 import itertools
 import json
+import zipfile
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -139,3 +141,42 @@ def test_a_table_is_read_or_refused_alike_after_the_converter(table: bytes) -> N
     expected = None if b"1.250" in table else {"columns": ["y"], "rows": [[50.5], [60]]}
     assert answer("predict", "out") == answer("predict", "set") == expected
     assert (b"s\xfcd" in Path("out/labels.csv").read_bytes()) == (b"s\xfcd" in table)
+
+
+def test_a_sample_that_windows_zipped_keeps_its_arrays() -> None:
+    with zipfile.ZipFile("sample.zip", "w") as archive:
+        archive.writestr("sample\\labels.csv", "x\nscans\\é.png\nNA\n")
+        archive.writestr("sample\\scans\\é.png", Path("set/L.png").read_bytes())
+    terms: Any = SimpleNamespace(inputs={"x": {"shape": [3, 4]}}, targets=[])
+    first, gap = _samples._with_arrays(pd.DataFrame({"x": ["scans\\é.png", "NA"]}), Path("sample.zip"), terms).x
+    assert np.array_equal(first, LEVELS[INDICES]) and gap is None
+
+
+@pytest.mark.parametrize(
+    ("outputs", "stated", "is_labelled", "refusal"),
+    [
+        ("liver tumour", "", False, None),
+        ("low high", "", True, None),
+        ("low high", "ill,liver,tumour", False, None),
+        ("low high", "", False, "not named after the targets"),
+        ("tumour liver", "", False, "would be scored as"),
+        ("low high", "ill,tumour,liver", False, "would be scored as"),
+        ("high low", "ill,liver,tumour", True, "wrong order"),
+    ],
+)
+def test_masks_are_sent_only_in_a_known_order(
+    outputs: str, stated: str, is_labelled: bool, refusal: str | None
+) -> None:
+    masks = ", ".join(f'{{ label = "{name}", mask = {{ input = "x", axes = 2 }} }}' for name in ("liver", "tumour"))
+    declared = ", ".join(f"bool[1, 3, 4] {name}" for name in outputs.split())
+    challenge(
+        f'inputs = [{{ name = "x", shape = [3, 4] }}]\ntargets = [{{ label = "ill", classes = ["0", "1"] }}, {masks}]',
+        f"m (float[1, 3, 4] x) => (float[1] ill, {declared}) <float one = {{1}}> {{ low = Less(x, one) "
+        "high = Greater(x, one) liver = Identity(low) tumour = Identity(high) "
+        "ill = ReduceMin<axes = [1, 2], keepdims = 0>(x) }",
+    )
+    for name, values in {"x": INDICES, "low": INDICES < 1, "high": INDICES > 1}.items():
+        np.save(f"set/{name}.npy", values)
+    Path("set/labels.csv").write_text("x,ill,liver,tumour\nx.npy,0,low.npy,high.npy\n" if is_labelled else "x\nx.npy\n")
+    with pytest.raises(tallyboard.BadModel, match=refusal) if refusal else nullcontext():
+        _program.run(["model", "check", "m.onnx", "--challenge=c.toml", "--sample=set", f"--outputs={stated}"])

@@ -37,6 +37,8 @@ const maxListed, maxListedFloats = 1 << 16, 1 << 22
 
 // A graph is the part of a model that has been checked so far.
 type graph struct {
+	maskNames []string // of the outputs that are masks
+
 	opsets   map[string]int64      // by domain
 	values   map[string]value      // by name
 	makers   map[string]*onnx.Node // of those that a node of the runnable graph makes

@@ -52,6 +52,7 @@ func (g *graph) addMasks(declared []*onnx.Value, targets []segment.Target) (mask
 		g.runnable.Output = append(g.runnable.Output, &onnx.Value{Name: name, Type: &onnx.ValueType{TensorType: &onnx.TensorType{ElemType: elem}}})
 		masks = append(masks, Mask{Target: t, Output: name, Type: elem, Shape: v.shape})
 	}
+	g.maskNames = drawn
 	return masks, rest, nil
 }
 

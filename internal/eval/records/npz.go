@@ -39,11 +39,13 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 	if err != nil {
 		return err
 	}
-	others, err := b.otherArrays(archive, header, images.shape[0])
+	// Without targets, some columns of a sample are wanted, and not its images.
+	isForColumns := b.set.Schema.Targets == nil && len(b.set.Schema.Features) > 0 && slices.Contains(header, b.set.Schema.Features[0])
+	others, err := b.otherArrays(archive, header, images.shape[0], isForColumns)
 	if err != nil {
 		return cmp.Or(checkImages(images.shape[1:], b.set.Schema), err)
 	}
-	err = b.addArray(images, func(row int) error {
+	addOthers := func(row int) error {
 		for _, other := range others {
 			text, err := other.nextText()
 			if err != nil {
@@ -56,7 +58,13 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 			}
 		}
 		return nil
-	})
+	}
+	if !isForColumns {
+		err = b.addArray(images, addOthers)
+	}
+	for row := 1; isForColumns && err == nil && row <= images.shape[0]; row++ {
+		err = addOthers(row)
+	}
 	for _, other := range others {
 		if err == nil {
 			err = other.end()
@@ -116,9 +124,13 @@ type arrayColumn struct {
 	*array
 }
 
-// otherArrays opens the arrays for the wanted columns that are not features.
-func (b *builder) otherArrays(archive *zip.Reader, header []string, records int) (others []arrayColumn, _ error) {
-	columns, err := b.locate(b.textColumns(header), header)
+// otherArrays opens the arrays for the wanted columns that are not in the images.
+func (b *builder) otherArrays(archive *zip.Reader, header []string, records int, withFeatures bool) (others []arrayColumn, _ error) {
+	locate := b.columns
+	if !withFeatures {
+		locate = func(header []string) ([]column, error) { return b.locate(b.textColumns(header), header) }
+	}
+	columns, err := locate(header)
 	for _, c := range columns {
 		a, err := openArray(archive.File[c.index], c.name)
 		if err == nil && (a.shape[0] != records || slices.ContainsFunc(a.shape[1:], func(side int) bool { return side != 1 })) {

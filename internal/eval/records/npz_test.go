@@ -50,3 +50,11 @@ func TestDamagedImagesAreNeverOtherImages(t *testing.T) {
 		}
 	}
 }
+
+// A challenge's grid and its clip of errors are fitted to these.
+func TestTheTruthsOfASampleOfImagesAreReadByThemselves(t *testing.T) {
+	set, err := LoadUnlabelled("testdata/bytes.npz", Schema{Features: []string{"Outcome"}})
+	if err != nil || !slices.Equal(set.Features, []float32{1, 0}) {
+		t.Errorf("got %+v and %v", set, err)
+	}
+}

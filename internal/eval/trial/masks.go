@@ -9,11 +9,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // runWithMasks tries a model on any other targets as if those were all, and then on the masks.
@@ -24,22 +28,33 @@ func runWithMasks(ctx context.Context, m *prepare.Model, o Options) (r *Result, 
 	if len(others.Spec.Targets) > 0 {
 		r, err = Run(ctx, &others, o)
 	}
+	isKnown, misnamed := m.Original.NamesItsMasks(o.Outputs)
 	switch {
-	case err != nil:
-		return r, err
-	case sample == nil:
-		return r, ErrNoSample
+	case r == nil:
+		return nil, err
+	case err == nil && sample == nil:
+		err = ErrNoSample
+	case err == nil:
+		var isShown bool
+		isShown, err = r.tryMasks(ctx, m.Spec, m.Original, sample)
+		isKnown = isKnown || isShown
 	}
-	return r, r.tryMasks(ctx, m, sample)
+	r.FarOff = cmp.Or(r.FarOff, misnamed)
+	if r.FarOff == nil && !isKnown {
+		r.FarOff = unknownOrder(m.Spec)
+	}
+	return r, err
 }
 
-func (r *Result) tryMasks(ctx context.Context, m *prepare.Model, sample *records.Set) error {
+// tryMasks also reports whether the sample shows the masks to be in the challenge's order.
+func (r *Result) tryMasks(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set) (bool, error) {
+	swaps, isShown := swapsOf(m, sample)
 	var (
 		judge = sample.NewJudge()
 		mu    sync.Mutex
 		drawn = map[int]bool{}
 	)
-	_, err := predictInSandbox(ctx, m.Original, sample, func(patient int, masks [][]byte) error {
+	_, err := predictInSandbox(ctx, m, sample, func(patient int, masks [][]byte) error {
 		if !slices.ContainsFunc(masks, func(mask []byte) bool { return mask == nil }) {
 			mu.Lock()
 			drawn[patient] = true
@@ -48,10 +63,14 @@ func (r *Result) tryMasks(ctx context.Context, m *prepare.Model, sample *records
 		if judge == nil {
 			return nil
 		}
-		return judge.Score(patient, masks)
+		err := judge.Score(patient, masks)
+		for _, s := range swaps {
+			err = cmp.Or(err, s.score(patient, masks))
+		}
+		return err
 	})
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCannotRun, err)
+		return false, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
 	failed := sample.Len() - len(drawn)
 	r.Records, r.Failed = sample.Len(), max(r.Failed, failed)
@@ -62,16 +81,33 @@ func (r *Result) tryMasks(ctx context.Context, m *prepare.Model, sample *records
 		r.FarOff = cmp.Or(r.FarOff, fmt.Errorf("it drew no usable mask for any of the %d patients; if submitted, it would use quota and get the worst scores", failed))
 	}
 	if judge == nil {
-		return nil
+		return isShown, nil
 	}
-	layout := counts.Layout{Tables: target.Tables(m.Spec.Targets)[len(r.Tables):], Integers: judge.Integers()}
-	layout.Binning = make([]*binning.Bins, len(layout.Tables))
-	counted, err := layout.CountFunc(make([]int, r.Records*len(layout.Tables)), nil, nil)
+	regions, err := regionsOf(spec, judge, r.Records)
 	if err != nil {
-		return err
+		return false, err
 	}
-	regions, _, err := figuresOf(layout, counted)
+	for _, s := range swaps {
+		swapped, err := regionsOf(spec, s.Judge, r.Records)
+		if err != nil {
+			return false, err
+		}
+		isBetter, wrong := s.judge(m, regions, swapped)
+		isShown, r.FarOff = isShown && isBetter, cmp.Or(r.FarOff, wrong)
+	}
 	r.Tables, r.Classes, r.Matrix = append(r.Tables, regions...), nil, nil
 	r.Metrics = new(r.Tables.Overall())
-	return err
+	return isShown, nil
+}
+
+func regionsOf(spec *wire.ChallengeSpec, judge *segment.Judge, patients int) (metrics.Tables, error) {
+	others := len(target.Tables(target.WithoutMasks(spec.Targets)))
+	layout := counts.Layout{Tables: target.Tables(spec.Targets)[others:], Integers: judge.Integers()}
+	layout.Binning = make([]*binning.Bins, len(layout.Tables))
+	counted, err := layout.CountFunc(make([]int, patients*len(layout.Tables)), nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	regions, _, err := figuresOf(layout, counted)
+	return regions, err
 }

@@ -104,6 +104,12 @@ func Misordered(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, l
 	if labelled.Labels == nil {
 		return nil
 	}
+	if m.LikeMasks() != nil {
+		r := new(Result)
+		if _, err := r.tryMasks(ctx, spec, m, labelled); err != nil || r.FarOff != nil || len(m.Outputs.Heads) == 0 {
+			return r.FarOff
+		}
+	}
 	predictions, err := predict(ctx, m, labelled)
 	if err != nil {
 		return nil
@@ -168,15 +174,19 @@ func ofUnknownOrder(ctx context.Context, spec *wire.ChallengeSpec, m *model.Mode
 	if named || err != nil {
 		return err
 	}
-	var labels []string
-	for _, t := range spec.Targets {
-		labels = append(labels, t.Label)
-	}
 	if sample != nil && sample.Labels != nil {
 		raw, err := rawScores(ctx, m, sample)
 		if err == nil && showsOrder(columnsOf(sample, raw)) {
 			return nil
 		}
+	}
+	return unknownOrder(spec)
+}
+
+func unknownOrder(spec *wire.ChallengeSpec) error {
+	var labels []string
+	for _, t := range spec.Targets {
+		labels = append(labels, t.Label)
 	}
 	return fmt.Errorf("its outputs are not named after the targets, and no labelled sample shows which is for which. If they are in the challenge's order, "+
 		"say so with --outputs %q, or outputs= in Python. Otherwise fit or export it in that order", strings.Join(labels, ","))

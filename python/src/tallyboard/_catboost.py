@@ -8,6 +8,7 @@ become a column of their own. What is left is a model with only numbers, which C
 import itertools
 import json
 import math
+import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,6 +19,7 @@ import pandas as pd
 
 from tallyboard import _program
 from tallyboard._graph import Axis, Grid, Source
+from tallyboard._samples import as_read, spelling
 from tallyboard.errors import ConversionError
 from tallyboard.results import Challenge
 
@@ -25,6 +27,15 @@ from tallyboard.results import Challenge
 _GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "unknown", "Unknown", "None", "NA", "NaN", "<NA>", "", "?", "-1"]
 _UNSEEN = "a word that no model has seen"
 _MOST_CASES = 50_000
+_MIXER = 0x4906BA494954CB65  # a statistic's key is a word's hash times the square of this
+
+
+def _spellings(category: str, categories: list[str]) -> list[str]:
+    """Returns the usual ways in which a frame holds a category: in another case, or as pandas has read it."""
+    value = as_read(categories)[categories.index(category)]
+    words = [category, category.lower(), category.upper(), category.title(), category.capitalize()]
+    words += [spelling(value), str(value), *([f"{category}.0"] if category.lstrip("-").isdigit() else [])]
+    return [word for word in dict.fromkeys(words) if word == category or word not in categories]
 
 
 class Categorical:
@@ -73,13 +84,47 @@ class Categorical:
                     yield word
 
         categories = self._challenge.categories[name]
-        spelt = [next(known([c, f"{c}.0"]), c) if c.lstrip("-").isdigit() else c for c in categories]
+        hashes = self._hashes(name, [*_GAP_WORDS, *(word for c in categories for word in _spellings(c, categories))])
+        held, spelt, lost = self._held(name), list[str](), list[str]()
+        for category in categories:
+            words = [w for w in _spellings(category, categories) if hashes[w] in held or list(known([w]))]
+            if len(words) > 1:
+                raise ConversionError(
+                    f"the model takes {words[0]!r} and {words[1]!r} for different categories of {name}, and "
+                    "hospitals take them for one; give them one spelling, and fit it again"
+                )
+            spelt.append(words[0] if words else category)
+            lost += [] if words else [category]
+        if lost and held - set(hashes.values()):
+            raise ConversionError(
+                f"the model does not know the category {lost[0]} of {name}, and knows one that the challenge lacks. "
+                "Spell them as the challenge does, and fit it again"
+            )
         if name not in self._challenge.may_be_missing:
             return [_UNSEEN, *spelt]
         gap = next(known([word for word in _GAP_WORDS if word not in spelt]), _UNSEEN)
         if gap == _UNSEEN and next(known(spelt), None):
             self._gapless.append(name)
         return [gap, *spelt]
+
+    def _hashes(self, name: str, words: list[str]) -> dict[str, int]:
+        """A model keeps no words, but only their hashes, and gives those of a pool when it is saved with one."""
+        frame = self._frame({name: words})
+        pool = sys.modules["catboost"].Pool(frame, cat_features=self._model.get_cat_feature_indices())
+        with tempfile.TemporaryDirectory() as folder:
+            self._model.save_model(f"{folder}/model.json", format="json", pool=pool)
+            saved = json.loads(Path(folder, "model.json").read_text())
+        return {each["value"]: each["hash"] % 2**32 for each in saved["features_info"]["cat_features_hash"]}
+
+    def _held(self, name: str) -> set[int]:
+        """Returns the hashes of the words that the model tests a feature for, or has statistics of by themselves."""
+        (text,) = (text for text in self._texts if self._name(text) == name)
+        held = set(text.get("values", []))
+        for key, table in self._saved.get("ctr_data", {}).items():
+            if [e.get("cat_feature_index") for e in json.loads(key)["identifier"]] == [text["feature_index"]]:
+                keys = {int(each) for each in table["hash_map"][:: table["hash_stride"]]} - {2**64 - 1}
+                held |= {each * pow(_MIXER, -2, 2**64) for each in keys}
+        return {each % 2**32 for each in held}
 
     def as_numeric(self) -> tuple[Any, list[str], list[Source]]:
         """Returns a model with no cat_features, the features that it takes first, and its column for each statistic."""

@@ -271,6 +271,16 @@ def relabel(model: onnx.ModelProto, places: Sequence[int]) -> None:
         graph.output.append(helper.make_tensor_value_info(label, TensorProto.INT64, [None]))
 
 
+def keep_only_class(model: onnx.ModelProto, classes: int) -> None:
+    """Gives the winning class a risk of 1. A converted hard vote has the shares of its votes, which it never shows."""
+    graph = model.graph
+    best, is_best, risks = (_PREFIX + name for name in ("winner", "is_winner", "certain"))
+    graph.node.append(helper.make_node("ArgMax", [graph.output[1].name], [best], axis=1))
+    graph.node.append(helper.make_node("Equal", [best, _constant(graph, best + "_of", range(classes))], [is_best]))
+    graph.node.append(helper.make_node("Cast", [is_best], [risks], to=TensorProto.FLOAT))
+    graph.output[1].CopyFrom(helper.make_tensor_value_info(risks, TensorProto.FLOAT, [None, classes]))
+
+
 def keep_risks(model: onnx.ModelProto, places: Sequence[int]) -> None:
     """Leaves a classifier one output: the risk of the challenge's second class, or of each if there are more."""
     graph, risks = model.graph, _PREFIX + "risks"

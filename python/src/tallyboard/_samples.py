@@ -1,9 +1,9 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
 import io
-import shutil
 import tempfile
 import unicodedata
+import zipfile
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -54,7 +54,12 @@ def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.
     """Puts each patient's arrays in place of the names of their files, or None for an empty cell."""
     with tempfile.TemporaryDirectory() as unpacked:
         if not path.is_dir():
-            shutil.unpack_archive(path, unpacked, "zip")
+            with zipfile.ZipFile(path) as archive:
+                for entry in archive.infolist():
+                    # The program takes a name's bytes for UTF-8 whether or not it is so marked.
+                    name = entry.orig_filename.encode("utf-8" if entry.flag_bits & 0x800 else "cp437")
+                    entry.filename = name.decode(errors="replace").replace("\\", "/")
+                    archive.extract(entry, unpacked)
             path = min(Path(unpacked).rglob("labels.csv"), key=lambda table: len(table.parts)).parent
         inputs = challenge.inputs.items()
         arrays = {name: [_input(_files(path, cell), terms) for cell in records[name]] for name, terms in inputs}
@@ -66,7 +71,11 @@ def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.
 
 def _files(folder: Path, cell: Any) -> list[Path]:
     files = [folder / name.strip().replace("\\", "/") for name in str(cell).split("|")]
-    return files if all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files) else []
+    if files[0].suffix.lower() not in (".npy", ".png", ".jpg", ".jpeg"):  # the program has let it pass, so it is a gap
+        return []
+    if not all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files):
+        raise SetupError(f"cannot find {cell} within the sample")
+    return files
 
 
 def _input(files: list[Path], terms: Mapping[str, Any]) -> Values | None:

@@ -133,6 +133,11 @@ def as_classifier(model: Any) -> Any:
     """
     from sklearn.linear_model import LogisticRegression
 
+    if _is_gblinear(model):
+        linear = LogisticRegression()
+        linear.coef_, linear.intercept_ = _gblinear_weights(model)
+        linear.classes_, linear.n_features_in_ = model.classes_, model.n_features_in_
+        return linear
     kind, parts, is_margin = type(model).__name__, [model], has_only_margins(model)
     if kind == "OneVsRestClassifier" or (kind == "OneVsOneClassifier" and len(model.classes_) == 2):
         parts = list(model.estimators_)
@@ -160,6 +165,9 @@ def as_regressor(model: Any) -> Any:
         names = getattr(model, "feature_names_in_", None)
         base, *others = model.predict(units if names is None else pd.DataFrame(units, columns=names))
         return _linear(np.array(others) - base, base)
+    if _is_gblinear(model):
+        rows, intercepts = _gblinear_weights(model)
+        return _linear(rows[0], intercepts[0])
     if kind in _GENERALISED:
         return _linear(model.coef_, model.intercept_)
     if kind == "GradientBoostingSurvivalAnalysis" and model.loss == "coxph" and not model.dropout_rate:
@@ -205,6 +213,17 @@ def _objective(model: Any) -> str:
     if not hasattr(model, "get_booster"):
         return ""
     return str(json.loads(model.get_booster().save_config())["learner"]["objective"]["name"])
+
+
+def _is_gblinear(model: Any) -> bool:
+    return hasattr(model, "get_booster") and model.booster == "gblinear"
+
+
+def _gblinear_weights(model: Any) -> tuple[Any, Any]:
+    """Returns a row of weights for each margin, and the margins of a record of zeros."""
+    width, saved = model.n_features_in_, json.loads(model.get_booster().save_raw("json"))
+    weights = np.reshape(saved["learner"]["gradient_booster"]["model"]["weights"], (width + 1, -1))[:-1].T
+    return weights, np.ravel(model.predict(np.zeros((1, width)), output_margin=True, validate_features=False))
 
 
 def _without_link(model: Any) -> Any:

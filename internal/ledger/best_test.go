@@ -201,7 +201,11 @@ func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *tes
 		r.submit("bob", 20)
 		r.rest(6*time.Hour - time.Minute)
 		r.away = []uint32{9}
-		r.submit("bob", 10)
+		rival := r.submit("bob", 10)
+		r.submit("bob", 5)
+		// The last hospital is back only for the second score that could have changed a rank.
+		r.Accept(r.Working("h9"))
+		r.report(r.status(rival).RescoredAs, firstSeats(10)...)
 		r.rest(time.Minute)
 		change(r)
 		if group, by := r.first(); len(group.Hospitals) != 10 || len(by) != 2 {

@@ -13,6 +13,9 @@ A board followed its standing cohort for ever.
 ## Fix
 Under rules 3, once a closed challenge has every team's best over one cohort, a change of cohort only widens the scores that had left a hospital out.
 
+Our first version did not wait for a model that had only a narrow score, and might be its team's best. A mixed world then ended with no cohort that had every team's best.
+So while such a model is queued, the board still follows a hospital that stays away: there is no other way to rank it.
+
 ## Cost
 None.
 

@@ -19,4 +19,4 @@ Under rules 3 the later final waits, and `status` says for what. It may pass a f
 A later final can wait up to 30 days for an earlier one's shortlist.
 
 ## Tests
-`ledger.TestALaterFinalOnTheSameRecordsLeavesTheFirstItsCohort`.
+`ledger.TestALaterFinalOnTheSameRecordsLeavesTheFirstItsCohort` and `mixed.TestEveryTallyEndsThoughAShortlistComesAfterALaterClose`.

@@ -126,11 +126,25 @@ func TestNoDeadlineIsMissedOnOldWordsOrWhileOthersAreLateToo(t *testing.T) {
 }
 
 // The largest hospitals miss in turn, three scores each. Forty have seven splits.
-func TestMissesMakeNoPatchAndLeaveMostSplits(t *testing.T) {
+func TestMissesMakeNoPatchAndLeaveMostSplits(t *testing.T) { missInTurn(t, func(*stage) {}) }
+
+// F101
+func TestALaterChallengeGivesMissesNoMoreSplits(t *testing.T) {
+	missInTurn(t, func(s *stage) {
+		later := s.Spec("later")
+		later.SameRecordsAs = "sepsis"
+		s.Pass(lt.ChallengeMotion(later))
+	})
+}
+
+func missInTurn(t *testing.T, beforeTheLast func(*stage)) {
 	s := &stage{Consortium: lt.New(4)}
 	s.Launch(s.Spec("sepsis"), slices.Concat(equalSets(4, 60), equalSets(36, 300)), "ada", "bob")
 	panel := func() *wire.Panel { return lt.Must(s.View().Panel("sepsis/test")) }
 	for round := range 4 {
+		if round == 3 {
+			beforeTheLast(s)
+		}
 		widest := slices.MaxFunc(panel().Cells, func(a, b *wire.Cell) int { return len(a.Seats) - len(b.Seats) })
 		seat := slices.Max(widest.Seats)
 		number := s.saveWithout(40, seat)

@@ -142,11 +142,11 @@ func missInTurn(t *testing.T, beforeTheLast func(*stage)) {
 	s.Launch(s.Spec("sepsis"), slices.Concat(equalSets(4, 60), equalSets(36, 300)), "ada", "bob")
 	panel := func() *wire.Panel { return lt.Must(s.View().Panel("sepsis/test")) }
 	for round := range 4 {
+		widest := slices.MaxFunc(panel().Cells, func(a, b *wire.Cell) int { return len(a.Seats) - len(b.Seats) })
+		seat := slices.Max(widest.Seats)
 		if round == 3 {
 			beforeTheLast(s)
 		}
-		widest := slices.MaxFunc(panel().Cells, func(a, b *wire.Cell) int { return len(a.Seats) - len(b.Seats) })
-		seat := slices.Max(widest.Seats)
 		number := s.saveWithout(40, seat)
 		if waited := s.withhold(number, seat, number, nil); (waited >= time.Minute) != (round == 3) || waited > 62*time.Second {
 			t.Fatalf("miss %d cost %v", round+1, waited)

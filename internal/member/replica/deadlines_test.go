@@ -24,7 +24,8 @@ func TestNoEntryIsJudgedByTheTimeBeforeAnOutage(t *testing.T) {
 	saved := c.Save("ada", "sepsis", "model")
 	c.Save("ada", "closed", "model")
 	c.Accept(c.Approve(0, c.HospitalMotion("new")))
-	c.BlockAt(closed.ClosesMs, c.NextProposer()) // which shows when that approval was given
+	approvedMs := c.At.TimeMs
+	c.BlockAt(closed.ClosesMs, c.NextProposer())
 	c.ClockMs = c.At.TimeMs + 10*weekMs
 
 	r := membertest.New(t, c).Replica
@@ -39,7 +40,7 @@ func TestNoEntryIsJudgedByTheTimeBeforeAnOutage(t *testing.T) {
 		"a later close":       {c.Approve(0, amendment), closesMs},
 		"a new challenge":     {c.Approve(0, lt.ChallengeMotion(next)), closesMs},
 		"a code":              {c.Redeem("code", c.Redemption("code", "eve", "eve")), closesMs},
-		"a second approval":   {c.Approve(1, c.HospitalMotion("new")), c.At.TimeMs + weekMs + 1},
+		"a second approval":   {c.Approve(1, c.HospitalMotion("new")), approvedMs + weekMs + 1},
 		"a shortlist":         {c.Shortlist("closed", "ada"), ledger.ShortlistDueMs(closed)},
 	} {
 		if err := ledger.Try(c.Store, c.At, test.entry); err != nil {

@@ -8,8 +8,10 @@ VENV := .cache/venv
 
 # bin/ is all that another machine needs: each program looks for its siblings and for lib/ beside itself.
 # -s and -w leave out the tables for debuggers, a quarter of each file. Stack traces and profiles do not need them.
+# On arm64, Go would fuse products with sums, which changes the last bits of published figures.
+UNFUSED := $(if $(filter arm64,$(shell go env GOARCH)),-gcflags=all=-d=fmahash=qn)
 build: runtime verifier
-	go build -trimpath -ldflags='-s -w' -o bin/ ./cmd/tallyboard...
+	go build -trimpath $(UNFUSED) -ldflags='-s -w' -o bin/ ./cmd/tallyboard...
 
 .PHONY: demo bench
 demo: build

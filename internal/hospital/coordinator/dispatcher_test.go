@@ -112,6 +112,7 @@ func TestOnlyAClaimFromTheSandboxIsSentAsAnOverrun(t *testing.T) {
 }
 
 func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
+	wantOneRecall(t, []int{4}, []int{4, 9})
 	panel := ledger.TestPanel("sepsis")
 	before := enrolment.Seats{panel: {Frozen: true, Withdrawn: []int{4}}}
 	c := &coordinator{Parts: Parts{Seats: new(wait.Latest[enrolment.Seats])}}

@@ -20,8 +20,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The broadcaster does not run, so the report waits as it would on a line that is cut.
 func TestTheDispatcherCallsBackAReportThatWaitsOnItsLine(t *testing.T) {
+	wantOneRecall(t, nil, []int{4})
+}
+
+// wantOneRecall checks that a report without some patients is called back when others withdraw, and not before.
+// The broadcaster does not run, so the report waits as it would on a line that is cut.
+func wantOneRecall(t *testing.T, earlier, later []int) {
 	folder := t.TempDir()
 	cfg := &settings.Config{Name: "riverside", Key: filepath.Join(folder, "key"), Trust: filepath.Join(folder, "trust"), Data: t.TempDir()}
 	ht.WantError(t, errors.Join(ht.Key.Write(cfg.Key), lt.Found(4, 3).Trust.Write(cfg.Trust)), "")
@@ -32,11 +37,11 @@ func TestTheDispatcherCallsBackAReportThatWaitsOnItsLine(t *testing.T) {
 		panel := ledger.TestPanel("sepsis")
 		c := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, NoteReport: func() {}}}
 		report := &assignment{coordinator: c, set: set, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
-		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true}}, make(chan error, 1)
+		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true, Withdrawn: earlier}}, make(chan error, 1)
 		c.Seats.Set(before)
-		go func() { ended <- report.Deliver(t.Context(), new(worker.Report)) }()
+		go func() { ended <- report.Deliver(t.Context(), &worker.Report{Withdrawn: earlier}) }()
 		synctest.Wait()
-		for want, withdrawn := range [][]int{nil, {4}} {
+		for want, withdrawn := range [][]int{earlier, later} {
 			now := enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}
 			c.Seats.Set(now)
 			d.takeBack(now, before)

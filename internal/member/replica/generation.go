@@ -42,7 +42,7 @@ func (r *Replica) Generation() checkpoint.Generation { return r.generation }
 
 // GenerationToName returns what this member's words name as their generation now.
 func (r *Replica) GenerationToName() []byte {
-	return ledger.GenerationToName(r.latest().at.Rules, r.generation.ID())
+	return ledger.GenerationToName(r.Head().Rules, r.generation.ID())
 }
 
 // A recovery uses the numbers of tallies, ceremonies and heights again, and anyone may post a signed entry. So whatever speaks by those

@@ -14,6 +14,8 @@ const (
 	tooCoarse = "the challenge's grid is too coarse for the spread of the truths"
 	// mostRounding is the most by which rounding the truths may be expected to move an R² that is shown.
 	mostRounding = 0.02
+	// leastOfVariance is the share of the truths' variance that must be certain, however they were rounded.
+	leastOfVariance = 0.1
 )
 
 // allowForGrid takes the figures of the table, with their intervals.
@@ -93,7 +95,7 @@ func (c Counts) allowInR2(m *Metrics, metric *Metric, ofSquares Interval) {
 		low, high := t.truthRange(row)
 		return max(square(high-low)-square(float64(c.Resolution)), 0) / 12
 	})
-	if !(least > 0) || min(1-*value, 1)*added > mostRounding*spread {
+	if !(least > leastOfVariance*spread) || min(1-*value, 1)*added > mostRounding*spread {
 		m.leaveOut(metric, tooCoarse)
 		return
 	}

@@ -22,6 +22,9 @@ type Sum struct {
 // columnShare is how far the error that stands for a column of errors can be from any other in it, as a share of itself.
 const columnShare = 0.02
 
+// fewRecords is the most for which the spread of a loss allows in full for a record that was not seen.
+const fewRecords = 30
+
 func hasRule(rule wire.Loss_Rule) func(*wire.Target) bool {
 	return func(t *wire.Target) bool { return t.GetLoss().GetRule() == rule }
 }
@@ -121,7 +124,9 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 		metric, e := Find(l.Figure).over(c.Table), estimates[l.Figure]
 		variance := mostVariance(l, estimates)
 		if c.spread != nil {
-			variance = min(variance, square(*c.spread))
+			// A few dozen records may well lack the rare one with the greatest loss.
+			unseen := one(!c.Version2) * square(l.Most-e.mean) * min(1, fewRecords/records) / records
+			variance = min(variance, square(*c.spread)+unseen)
 		}
 		switch {
 		case m.LeftOut[l.Figure] == noBins:

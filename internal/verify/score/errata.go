@@ -141,7 +141,7 @@ func (s *Score) erratum() string {
 	if s.AllErrata == nil {
 		return ""
 	}
-	words := fmt.Sprintf("This score keeps version %d of the figures, which is now known to claim too much.", s.FiguresVersion)
+	words := fmt.Sprintf("This score keeps version %d of the figures, whose methods can claim too much.", s.FiguresVersion)
 	for _, name := range slices.Sorted(maps.Keys(s.Errata)) {
 		title := name
 		if m := metrics.Find(name); m != nil {

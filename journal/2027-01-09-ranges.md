@@ -41,6 +41,8 @@ The allowance for noise is 1.96 deviations, and grows to 4 as the figure nears a
 
 Every other figure of one model, and every difference, is shown exactly as often as before. The errors failed only on a grid of version 1. Balanced accuracy and macro F1 are not judged on an exact set that lacks a class, since they are then means over the others.
 
+A longer run on 300 exact records (`-sets 1500`) then found 89% for RMSE in a subgroup of 60 stays, and the first had 88% for a log loss over three classes. Both intervals now allow for more of an unseen tail on so few records.
+
 ## Costs
 The allowance for the grid is the worst case, and far more than the usual error. On 10,000 stays, R²'s interval is 0.23 wide, where it was 0.13 and covered. On whole numbers with a deviation of 4, in steps of 1.6, it is 0.54 for 0.06.
 Narrowing it again takes a count of the truths' squares.

@@ -14,7 +14,7 @@ A comparison asked only that its records stand out from their noise, and never a
 
 ## Fix
 In version 3 it applies them, says why in `left_out` and `warning`, and gives each model's figure an interval. The difference stays, since its interval covers.
-A difference of AUROCs covered only 86% with five positive records, so DeLong's variance gains 1/n³ for each class of n.
+A difference of AUROCs covered only 86% with five positive records, so DeLong's variance gains 2/n³ for each class of n.
 
 ## Cost
 Fewer figures, and the new intervals are cautious.

@@ -67,8 +67,8 @@ func (p *paired) addEach(span, records, ofRecords float64, noise func(share floa
 	for i, share := range []float64{clip(p.first/span, 0), clip(p.second/span, 0)} {
 		reach := float64(z * noise(share))
 		share, p.each[i].noise = min(max(0.5, share-reach), share+reach), span*noise(share)
-		ends := wilson(share*records, records)
-		p.each[i].sampling, p.each[i].tolerated = span*max(share-ends[0], ends[1]-share)/z, span*MostNoise
+		ends := wilson(share*records, records) // which needs half a record more on a handful
+		p.each[i].sampling, p.each[i].tolerated = span*(max(share-ends[0], ends[1]-share)+0.5/records)/z, span*MostNoise
 	}
 }
 
@@ -188,7 +188,7 @@ func pairedAUROC(joint [][]uint64, bins int, version2 bool) *paired {
 			variance += float64(count) * square(first[column/bins]-second[column%bins]-p.centre) / (n * (n - 1))
 		}
 		if !version2 { // a handful of records may well lack one on which the models differ
-			variance += 1 / (n * n * n)
+			variance += 2 / (n * n * n)
 		}
 	}
 	p.sampling = math.Sqrt(variance)

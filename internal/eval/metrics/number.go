@@ -78,6 +78,9 @@ func padNumber(t *table) {
 		}
 	}
 	t.add(row, bin, 1)
+	if !t.version2 { // a few dozen records lack more of the tail
+		t.add(row, bin, 4*min(fewRecords/t.total, 1))
+	}
 }
 
 // truthRange returns the least and the greatest truth that are rounded to a row.

@@ -22,7 +22,7 @@ type Sum struct {
 // columnShare is how far the error that stands for a column of errors can be from any other in it, as a share of itself.
 const columnShare = 0.02
 
-// fewRecords is the most for which the spread of a loss allows in full for a record that was not seen.
+// fewRecords is the most on which an interval allows in full for large losses that were not seen.
 const fewRecords = 30
 
 func hasRule(rule wire.Loss_Rule) func(*wire.Target) bool {

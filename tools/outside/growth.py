@@ -41,6 +41,19 @@ def change_size(c, clients, rng, after, words, meanwhile):
     c.kill(leavers)
 
 
+def what_to_expose(c, clients, words):
+    """What the operators are told to name, on being refused."""
+    errors = [answer.get("error", "") for answer in clients.approve([m for m in c.members if m in c.processes][:c.quorum], *words)]
+    return re.findall(r"--expose (\S+)", " ".join(errors))[-1:]
+
+
+def removal_of(c, clients, leavers):
+    words, size = ["remove", *leavers], len(c.members) - len(leavers)
+    if 2 * size // 3 + 1 <= c.f:
+        words += [f"--expose={names}" for names in what_to_expose(c, clients, words)]
+    return words
+
+
 def grow(c, clients, rng, size):
     newcomers = [f"m{100 + len(c.network.address) + i}" for i in range(size - len(c.members))]
     for newcomer in newcomers:
@@ -52,8 +65,7 @@ def grow(c, clients, rng, size):
             pass
     words = ["add", *(f"../{m}/{m}.card" for m in newcomers)]
     if (size - 1) // 3 >= c.least_quorum:  # the operators must be refused, and then do as they are told
-        errors = [answer.get("error", "") for answer in clients.approve([m for m in c.members if m in c.processes][:c.quorum], *words)]
-        advice = re.findall(r"--expose (\S+)", " ".join(errors))[-1:]
+        advice = what_to_expose(c, clients, words)
         c.history.write("outgrown", named=",".join(advice).split(","), running=[name for name, terms in c.challenges.items() if not terms["closes"]])
         words += [f"--expose={names}" for names in advice]
     change_size(c, clients, rng, c.members + newcomers, words, a_newcomer_loses_its_disk)
@@ -66,7 +78,7 @@ def shrink(c, clients, rng, size, keep=()):
     leavers = rng.sample([m for m in c.members if m not in keep], len(c.members) - size)
     stayers, dead = [m for m in c.members if m not in leavers], leavers[:rng.randint(0, c.f)]
     c.begin("killed", dead)(for_good=True)
-    change_size(c, clients, rng, stayers, ["remove", *leavers], lambda: None)
+    change_size(c, clients, rng, stayers, removal_of(c, clients, leavers), lambda: None)
 
 
 def newcomers_are_needed(c, clients, rng, challenge="noisy"):
@@ -120,7 +132,7 @@ def removal_with_stayers_down(c, clients, rng):
         c.history.write("removal waits", members=len(show(clients).get("members", [])), of=12)
         for end in ends:
             end()
-    change_size(c, clients, rng, stayers, ["remove", *leavers, "--expose=" + ",".join(c.challenges)], bring_back)
+    change_size(c, clients, rng, stayers, removal_of(c, clients, leavers), bring_back)
     newcomers_are_needed(c, clients, rng)
     verify_old_receipts(clients)
 

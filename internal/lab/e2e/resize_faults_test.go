@@ -137,7 +137,7 @@ func TestAConsortiumGrowsInOneStepAndComesBackFromABackup(t *testing.T) {
 	r.scoreOne()
 
 	// The new generation shrinks, and a member of it then starts from a snapshot.
-	r.remove(c.Members[1:7]...)
+	r.removeWith([]string{"--expose", "sepsis"}, c.Members[1:7])
 	r.grow(140)
 	c.Members[8].Kill()
 	ok(t, os.RemoveAll(c.Members[8].Data()))

@@ -118,8 +118,10 @@ func (r *resizing) growTo(size int, flags ...string) {
 	r.underLoad(size, func() { r.approve(slices.Concat([]string{"add"}, cards, flags)...) })
 }
 
-func (r *resizing) remove(leavers ...*local.Node) {
-	args := []string{"remove"}
+func (r *resizing) remove(leavers ...*local.Node) { r.removeWith(nil, leavers) }
+
+func (r *resizing) removeWith(flags []string, leavers []*local.Node) {
+	args := append([]string{"remove"}, flags...)
 	for _, n := range leavers {
 		n.Dismiss()
 		args = append(args, n.Name)

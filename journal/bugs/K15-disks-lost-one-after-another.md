@@ -1,15 +1,21 @@
-# K15: disks that are lost one after another stop the ledger until operators sign
+# K15: a member stays exposed to further lost disks for longer than it must
 
-**Status:** no bug found
+**Status:** fixed
 
-**Found by:** drawn fault workloads, and a reading of their journal.
+**Found by:** drawn fault workloads.
 
-## What was looked at
-In seed 761275014, three members of twelve go back to old disks, and two more just as those start. Five folders then lack votes at once, which is more than f, so the ledger stops and says why, as promised.
-Any rule that went on by itself there is the one that lost published scores in [L220](L220-a-survivor-out-of-reach.md). With [K14](K14-a-recovery-that-lost-nothing.md) fixed, that run recovers and scores everything.
+## How it showed
+In `--derail` seed 630471701, a wiped member of twelve was still running old blocks when three more lost their disks. The ledger then needed its operators.
 
-The window was thought to last until the recent blobs are back, which can be 9 GB. By the code it ends earlier, at the block with the member's nonce. From then on its folder is intact,
-and its rebuild needs no block, so the ledger at worst waits for it, and needs no operator.
+## Cause
+A member sent its nonce only once it had caught up. The recent blobs, which can be 9 GB, were never part of that window: a member that has joined fetches them with no need of a block.
+
+## Fix
+It sends the nonce as soon as consensus runs, and catches up meanwhile.
+
+## What stays
+If more than f disks are lost before a block holds any of their nonces, the ledger stops and says why, as promised. Going on by itself there is what lost scores in [L220](L220-a-survivor-out-of-reach.md).
+The benchmark's checker counts a disk as back once its member and a quorum are up, so it can still fail such a run on a slow machine.
 
 ## Tests
-`e2e.TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs` has a ledger that waits for such a member, and then goes on by itself.
+`recovery.TestAMemberSendsItsNonceBeforeItHasCaughtUp`.

@@ -82,6 +82,12 @@ func Take(ctx context.Context, from Source, to string) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the copy back: %w", err)
 	}
+	// Reading it back has converted the database, and the folder's own version must still be able to run on it.
+	if m.OfVersion2 {
+		if err := errors.Join(os.RemoveAll(recovery.StateDir(draft)), copyFiles(ctx, from.Database, recovery.StateDir(draft), false)); err != nil {
+			return nil, err
+		}
+	}
 	if err := m.write(ctx, draft); err != nil {
 		return nil, err
 	}
@@ -187,6 +193,7 @@ func (s Source) inspect(ctx context.Context, draft string) (*Manifest, *wire.Gap
 	if err != nil {
 		return nil, unread, err
 	}
+	m.OfVersion2 = !db.CanShowLoss()
 	m.Rebuilding, m.Uncertified, m.WithArchive = s.Rebuilding, !recovery.ServesAlone(r), !s.WithoutArchive
 	gaps, err := s.countBlobs(ctx, blobs.Config{Dir: draft, Archive: s.Archive, Replica: r, Log: slog.New(slog.DiscardHandler), Fail: func(error) {}, Replicated: func(error) {}}, m)
 	return m, gaps, err

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble"
+
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -18,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -139,4 +142,24 @@ func TestOnlyAPackIsCopiedPastABadSector(t *testing.T) {
 	if err := copyContent(io.Discard, file, 8195, false); !errors.Is(err, syscall.EIO) {
 		t.Errorf("another file gives %v", err)
 	}
+}
+
+// F70, F71
+func TestTheBackupOfAnEarlierVersionsFolderIsNotSoundAndStaysThatVersions(t *testing.T) {
+	r, _ := membertest.Replica(t, lt.New(4), 0)
+	source, to := sourceOf(t, r), filepath.Join(t.TempDir(), "backup")
+	runVersion2 := func(dir string) {
+		lt.Must(0, lt.Must(pebble.Open(dir, &pebble.Options{FormatMajorVersion: pebble.FormatVirtualSSTables})).Close())
+	}
+	source.Database = t.TempDir()
+	runVersion2(source.Database)
+	if lt.Must(Take(t.Context(), source, to)).Incomplete() == nil {
+		t.Error("it is called sound")
+	}
+	runVersion2(recovery.StateDir(to))
+	db, err := statedb.Open(recovery.StateDir(to))
+	if err != nil || db.LostWrites() {
+		t.Fatalf("once version 2 has run on it, it passes for damaged; the error is %v", err)
+	}
+	db.Close()
 }

@@ -34,6 +34,8 @@ type Summary struct {
 	AllBlocks  bool      `json:"all_blocks"`
 	// Rebuilding means that the member had yet to catch up from an old or empty folder.
 	Rebuilding bool `json:"rebuilding,omitempty"`
+	// OfVersion2 means that the member had yet to run a version whose database shows whether it has lost its end.
+	OfVersion2 bool `json:"of_version_2,omitempty"`
 	// Uncertified means that no other member would take its state, if it were the only one left.
 	Uncertified bool `json:"uncertified,omitempty"`
 	// WithArchive means that it has its own copy of whatever was archived.
@@ -58,6 +60,9 @@ func (s Summary) Incomplete() (err error) {
 	}
 	if lacks != nil {
 		err = fmt.Errorf("the backup can be used, but lacks %s, as the member did; take another once the member's /health/whole answers 200", strings.Join(lacks, " and "))
+	}
+	if s.OfVersion2 {
+		err = errors.Join(err, errors.New("the backup can be used, but nothing shows that it has the member's newest blocks, since that has yet to run this version; start it with this version, and take another"))
 	}
 	if s.Uncertified {
 		err = errors.Join(err, errors.New("the backup lacks a quorum's signatures, so a recovery needs a copy of it at more than f members; take another once the member's /health/ready answers 200"))

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
@@ -87,10 +89,20 @@ func (r *Recovery) Join(ctx context.Context) error {
 			<-ctx.Done() // as it does once operators have signed a recovery
 			return ctx.Err()
 		}
-		if err := errors.Join(r.awaitHeight(ctx, r.decided), ctx.Err()); err != nil {
+		// The number goes out at once. A block that holds it will serve even if more disks are lost while this member catches up.
+		var (
+			height  uint64
+			ordered bool
+		)
+		both, joining := errgroup.WithContext(ctx)
+		both.Go(func() error { return r.awaitHeight(joining, r.decided) })
+		both.Go(func() error {
+			height, ordered = r.OrderNonce(joining)
+			return nil
+		})
+		if err := errors.Join(both.Wait(), ctx.Err()); err != nil {
 			return err
 		}
-		height, ordered := r.OrderNonce(ctx)
 		if !ordered {
 			continue
 		}

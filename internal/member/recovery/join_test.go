@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,4 +54,22 @@ func TestOnlyAFolderWithNoBlocksIsFounded(t *testing.T) {
 	if Found(dir) == nil || original.Is(dir) {
 		t.Error("a backup was made a founder's folder")
 	}
+}
+
+// K15. Until a block holds its nonce, one more lost disk can stop the ledger.
+func TestAMemberSendsItsNonceBeforeItHasCaughtUp(t *testing.T) {
+	m := decided(t, lt.New(4))
+	synctest.Test(t, func(t *testing.T) {
+		s, ahead, sent := startIn(t, m, t.TempDir()), &wire.LastVotes{Height: m.At.Height + 50}, make(chan struct{})
+		s.OrderNonce = func(context.Context) (uint64, bool) {
+			close(sent)
+			return 0, false
+		}
+		lt.Must(0, s.hearFrom(ahead, ahead, ahead))
+		second, cancel := context.WithTimeout(s.life, time.Second)
+		defer cancel()
+		if s.Join(second) == nil || !wait.Closed(sent) {
+			t.Error("it has joined without the blocks, or sends nothing until it has them")
+		}
+	})
 }

@@ -15,6 +15,7 @@ func openNoted(files *notingFS, opts *pebble.Options) (*pebble.DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	files.inherited = hasNote
 	harmed, err := files.harmedLogs()
 	if err == nil && hasNote {
 		err = files.begin(len(harmed) > 0)
@@ -79,3 +80,6 @@ func (db *DB) mendLogs() error {
 	}
 	return db.files.forget(harmed...)
 }
+
+// CanShowLoss reports whether [DB.LostWrites] says anything of the time before this opening. It does not if an earlier version had the database then.
+func (db *DB) CanShowLoss() bool { return db.files.inherited }

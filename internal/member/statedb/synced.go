@@ -48,7 +48,8 @@ type note struct {
 // notingFS keeps the note for the database in one folder.
 type notingFS struct {
 	vfs.FS
-	dir string
+	dir       string
+	inherited bool // the folder had a note when it was opened
 
 	mu   sync.Mutex
 	note note

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,6 +142,34 @@ func TestAChoiceThatCanGiveNoScoreIsNotConfirmedAgain(t *testing.T) {
 		ctx, cl = postingAs(t, c, "ada", nil)
 		if err := cl.Choose(ctx, status); wire.ReasonOf(err) != want {
 			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+// F81
+func TestAModelWhoseSecondScoreWasCalledHostileCannotBeChosen(t *testing.T) {
+	t.Parallel()
+	for _, wasChosen := range []bool{false, true} {
+		c, vouch := lt.New(4), new(wire.Vouch)
+		spec := c.Spec("sepsis")
+		spec.ClosesMs, spec.FinalPatienceMs = c.At.TimeMs+60_000, spec.StallMs
+		c.Launch(spec, slices.Repeat([]uint64{10}, 10), "ada")
+		number := c.Save("ada", "sepsis", "first")
+		if wasChosen {
+			c.Accept(c.Choose("ada", number, 1))
+		}
+		for seat := range uint32(9) {
+			vouch.Reports = append(vouch.Reports, lt.MadeUp(number, seat, ""))
+		}
+		for c.Accept(c.Vouches(c.Quorum(), vouch)...); c.Tally(number).Seal == nil; {
+			c.Block()
+		}
+		c.PretendToPublish(number)
+		c.Accept(c.Working("h9"))
+		c.Pass(lt.SetAsideMotion(ledger.RescoreID(c.Tally(number).Id), wire.Grounds_GROUNDS_HOSTILE))
+		ctx, cl := t.Context(), answeredBy(t, c, c.Key("ada"), withholdingOn(c))
+		if err := cl.Choose(ctx, must(cl.TallyStatus(ctx, number))); wire.ReasonOf(err) != wire.Reason_REASON_SET_ASIDE {
+			t.Errorf("chosen before: %t; the team is told: %v", wasChosen, err)
 		}
 	}
 }

@@ -112,10 +112,10 @@ func (c *Client) stillCounts(ctx context.Context, chosen *Status) error {
 		return wire.Refuse(wire.Reason_REASON_CLOSED, "the members have withdrawn %s, so it has no final", chosen.Challenge)
 	}
 	status, err := c.TallyStatus(ctx, chosen.Tally)
-	if err != nil {
+	if err != nil || status.KeptOut == wire.Grounds_GROUNDS_UNSPECIFIED {
 		return err
 	}
-	return status.Err()
+	return ledger.WasSetAside(status.Tally, status.KeptOut)
 }
 
 func (c *Client) askFor(ctx context.Context, submission *Status, revision uint32) error {

@@ -55,6 +55,8 @@ type Status struct {
 	Previous uint64 `json:"-"`
 	// Entrant is the tally that goes to the challenge's final for being the team's latest. It is 0 if there is no final, or the team has chosen.
 	Entrant uint64 `json:"-"`
+	// KeptOut is as in [ledger.Status].
+	KeptOut wire.Grounds `json:"-"`
 
 	at      mark         // the checkpoint that proves it
 	grounds wire.Grounds // on which it was set aside
@@ -292,6 +294,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		RescoreDue:   s.RescoreDue,
 		InferenceDue: t.Proof != nil,
 		Previous:     t.Previous,
+		KeptOut:      s.KeptOut,
 		at:           markOf(v.At()),
 		grounds:      t.Grounds,
 		cohort:       t.Seal.GetCohort(),

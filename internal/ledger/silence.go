@@ -121,7 +121,7 @@ func (s *step) miss(hospital *wire.Hospital, number uint64) {
 	}
 	for _, duty := range hospital.Duties {
 		spec := s.specOf(duty.Panel)
-		if !duty.Missed && duty.Panel == TestPanel(spec.Name) && s.ageMs(t) >= int64(unreachableMs(spec)) {
+		if !duty.Missed && duty.Panel == TestPanel(spec.Name) && s.at.TimeMs-t.Saved.TimeMs >= int64(unreachableMs(spec)) {
 			duty.Missed, s.stirredPanels[duty.Panel] = true, true
 		}
 	}

@@ -124,7 +124,7 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	if err != nil {
 		return nil, err
 	}
-	info.EnteredSetAside = entered.Stage == ledger.SetAside
+	info.EnteredSetAside = entered.KeptOut != wire.Grounds_GROUNDS_UNSPECIFIED
 	return info, nil
 }
 

@@ -138,7 +138,11 @@ func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		e := entry{Entrant: entrant, Entered: entered.Number, SetAside: entered.Dropped != nil}
+		status, err := v.Status(entered)
+		if err != nil {
+			return nil, err
+		}
+		e := entry{Entrant: entrant, Entered: entered.Number, SetAside: status.KeptOut != wire.Grounds_GROUNDS_UNSPECIFIED}
 		e.Shortlist, e.LeftOut = admitted.Spec.FinalShortlist > 0, !slices.Contains(final.Teams, team.Card.Name)
 		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
 			e.Finalist, err = submissionOf(v, final.Tallies[i])

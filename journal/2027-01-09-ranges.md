@@ -61,4 +61,5 @@ An older score is read by both versions when it is shown, for its errata, and by
 
 ## Wrong guesses
 - Noise was thought to make padding needless. A study's is narrower than that.
+- The padding for a tail at first reached version 2 too, whose table of errors did not carry its version. The upgrade from version 2's own programs showed it, and a digest now pins every kind.
 - Errata first went into `warning` and into each result's JSON. Both are pinned for version 1, so they have fields of their own.

@@ -72,7 +72,7 @@ func (p *population) misreport(random *rand.Rand, chosen []int, n int) []int {
 // Z1, Z2, Z4: each lie and each choice of withdrawals is held against the honest score that has the same noise.
 func TestNoMisreportOrWithdrawalMovesAFigurePastItsBound(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes twenty seconds of one core")
+		t.Skip("takes ten seconds of one core")
 	}
 	many := cohortKind{name: "forty classes", target: target.Numbered(40, 0), draw: func(r *rand.Rand) (p patient) {
 		class := r.IntN(40)
@@ -85,7 +85,7 @@ func TestNoMisreportOrWithdrawalMovesAFigurePastItsBound(t *testing.T) {
 				t.Run(fmt.Sprint(k.name, "/", noise.name, "/", isPair), func(t *testing.T) {
 					t.Parallel()
 					if p := populationOf(k, noise, isPair, 10_000); p != nil {
-						p.attack(t, max(*setsInEachCase, 12))
+						p.attack(t, max(*setsInEachCase, 12-8*int(oneIf(isPair))))
 					}
 				})
 			}

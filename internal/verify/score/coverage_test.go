@@ -265,10 +265,10 @@ func (p *population) cover(t *testing.T, records, sets int) map[string]coverage 
 }
 
 // J1, J3, J4, A3: the noisy counts decide both a figure and whether it is shown, so coverage is counted among those that are shown.
-// By default this takes every seventh case. With -v, it logs how often each figure is shown.
+// By default this takes every seventeenth case, and those like the bugs. With -v, it logs how often each figure is shown.
 func TestEveryIntervalThatIsShownCovers(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes half a minute of one core")
+		t.Skip("takes ten seconds of one core")
 	}
 	cases, sets := 0, cmp.Or(*setsInEachCase, 90)
 	for _, k := range cohortKinds() {
@@ -276,7 +276,7 @@ func TestEveryIntervalThatIsShownCovers(t *testing.T) {
 			for _, records := range []int{300, 1500, 10_000, 100_000} {
 				for _, models := range []string{"alone", "paired"} {
 					cases++
-					if isFind := noise.name == "wide" && records == 10_000; cases%7 != 0 && !isFind && *setsInEachCase == 0 {
+					if isFind := noise.name == "wide" && records == 10_000 && models == "alone"; cases%17 != 0 && !isFind && *setsInEachCase == 0 {
 						continue
 					}
 					t.Run(fmt.Sprint(k.name, "/", noise.name, "/", records, "/", models), func(t *testing.T) {

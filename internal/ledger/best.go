@@ -30,7 +30,7 @@ func (v *View) isBest(first *wire.Tally) bool { return v.bestOf(first).GetTally(
 // followers returns the submissions of a tally's team that are scored over each new standing cohort: its best, and then the rivals of that.
 func (v *View) followers(t *wire.Tally) []uint64 {
 	best := v.bestOf(t)
-	if best == nil || (v.Since(3) && standings.get(v, t.Panel).GetSettled()) {
+	if best == nil {
 		return nil
 	}
 	return append([]uint64{best.Tally}, best.Rivals...)

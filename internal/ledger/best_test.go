@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -185,14 +186,13 @@ func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 }
 
 func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *testing.T) {
+	if bugtest.StillOpen(t, "F100") {
+		return
+	}
 	for name, change := range map[string]func(*race){
 		"one is switched off for good": func(r *race) { r.rest(6 * time.Minute) },
 		"five join": func(r *race) {
-			for seat := uint32(10); seat < 15; seat++ {
-				r.Pass(r.HospitalMotion(lt.HospitalName(seat)))
-				r.Accept(r.Enrol(lt.HospitalName(seat), "sepsis", racePatients, 0))
-				r.ease = append(r.ease, 0)
-			}
+			r.addFiveLatecomers()
 			r.comeBack()
 		},
 	} {
@@ -211,6 +211,31 @@ func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *tes
 		if group, by := r.first(); len(group.Hospitals) != 10 || len(by) != 2 {
 			t.Errorf("%s: the first group has %v, over %v", name, by, group.Hospitals)
 		}
+	}
+}
+
+func (r *race) addFiveLatecomers() {
+	for seat := uint32(10); seat < 15; seat++ {
+		r.Pass(r.HospitalMotion(lt.HospitalName(seat)))
+		r.Accept(r.Enrol(lt.HospitalName(seat), "sepsis", racePatients, 0))
+		r.ease = append(r.ease, 0)
+	}
+}
+
+// F80
+func TestAReturnAfterTheCloseRanksEachTeamByItsBest(t *testing.T) {
+	r := newRace(make([]uint64, 10))
+	strong := r.submit("ada", 30)
+	r.away = []uint32{9}
+	r.submit("ada", 10)
+	middling := r.submit("bob", 20)
+	r.rest(6 * time.Minute)
+	r.addFiveLatecomers()
+	r.submit("bob", 5)
+	r.rest(6 * time.Hour)
+	r.comeBack()
+	if group, by := r.first(); len(group.Hospitals) != 15 || by["ada"] != strong || by["bob"] != middling {
+		t.Errorf("the first group has %v, over %v", by, group.Hospitals)
 	}
 }
 

@@ -10,27 +10,20 @@ A review of `3cb015e8` listed these from the code, the documents and this journa
 | | **Privacy** | |
 | K12 | A team's integer model is decoded beside the labels, and the hospital believes the child that admits a model. No attack is known. | 44, 46 |
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
-| K27 | A thief's use of an invitation code shuts the rightful hospital out, and promise 523 was reworded to allow that. | 523 |
 | | **Figures and answers** | |
-| K7 | A member that admits a challenge from a request is shown the noise's error on 100,000 records. One that admits it from a file is [told rightly](bugs/W1201-a-forecast-for-other-records.md). | 86 |
-| K26 | A false report that is late or oversized, and some false shares, never go on record. | 18, 28 |
-| R160 | A team that sends 40 of the largest models in a day is turned away, though none was saved. | 10, 16 |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
 | | **Waits** | |
-| K16 | The search for a cohort can miss a sum that is safe. | 7, 20 |
-| S5 | A submission that K hospitals cannot finish, or claim not to, stays pending until operators set it aside. | 7, 20 |
-| S4 | One hospital can keep scores ranked apart for good. | 114 |
-| S3, S285, K20 | One slow hospital, member or worker can add minutes to scores. | 104, 288, 441 |
-| S16, S52 | A few teams' large circuits or training jobs can hold others up. | 39, 101 |
+| S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
+| S16 | A few teams' large circuits can hold others up. | 39, 101 |
 | S903, K30, R10 | Uploads and repairs of large models can outlast their limits. | 7, 141 |
 | M3, H3 | What is left of those: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB, and a large run still waits for another panel's. | 14, 318 |
-| P250, S310 | A hospital without vector instructions can look stalled. A folder from version 1 that never served can retire a new challenge. | 14, 304 |
+| P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
-| K17, K23, K24 | A member or a hospital can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
+| K23, K24 | A member or a hospital can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
 | R240 | CSV and `.npz` samples have no limit on time, and are not read in a confined process. Since F27, the Go package reads a Parquet sample in its user's process. | 113, 313 |
-| R91, K19 | A failed read of a mapped file, or a machine with no thread to give, ends a node. | 22 |
+| K19 | A machine with no thread to give ends a node. | 22 |
 | L171 | Floods from a few addresses can starve others. | 39, 143 |
-| X20 | Small faults in dates, `wait` and large archives. | 73, 326 |
+| W40, L230 | Small faults in `wait` and large archives. | 76, 326 |
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |

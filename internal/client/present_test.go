@@ -43,6 +43,12 @@ func scriptedClient(t *testing.T, c *lt.Consortium, pick func(*wire.Query) (*lt.
 
 // answeredBy returns a client for which one handler answers in every member's name.
 func answeredBy(t *testing.T, c *lt.Consortium, key *identity.Key, members wireconnect.PublicServiceHandler) *client.Client {
+	cl := must(client.New(c.Trust, key, routesTo(t, c, members)))
+	t.Cleanup(cl.Close)
+	return cl
+}
+
+func routesTo(t *testing.T, c *lt.Consortium, members wireconnect.PublicServiceHandler) link.Routes {
 	mux, routes := http.NewServeMux(), link.Routes{API: map[string]string{}}
 	mux.Handle(wireconnect.NewPublicServiceHandler(members))
 	for _, id := range c.Everyone() {
@@ -51,9 +57,7 @@ func answeredBy(t *testing.T, c *lt.Consortium, key *identity.Key, members wirec
 		t.Cleanup(func() { server.Close() })
 		routes.API[lt.MemberName(id)] = listener.Addr().String()
 	}
-	cl := must(client.New(c.Trust, key, routes))
-	t.Cleanup(cl.Close)
-	return cl
+	return routes
 }
 
 // The members tell their height just before a change is ready. The read itself is then answered from the

@@ -1,6 +1,6 @@
 # R160: one team could fill every member's disk with models that were never saved
 
-**Status:** fixed in pass 3
+**Status:** open. A team that sends 40 different models of the largest size in a day is turned away until midnight UTC, even if none was saved.
 
 **Found by:** a measurement of disks under attack.
 
@@ -34,3 +34,7 @@ A saved model is fetched without this check. Teams that an organiser makes up ea
 A second, hostile reading found no new way to lock a team out. A retry is the same model, a refused one is not charged, a restart only gives room back, and the quota is the team's over all challenges, as this room is.
 A submission that is saved may name any day, which would make a member forget today's counts, but every path returns on it before the charge. In a burst of 400 on real members, with small models, every good one was scored.
 The cost above has a worst case, by arithmetic. If a team signs 45 different models of the largest size in a day, before its quota is used, three liars could hand each honest member another 40, and none be saved that day. That was not run.
+
+## What is still open
+The fault in the title was fixed in pass 3. While no block was made, a member took 40 models and refused the next, though the team had all its quota. The case of three liars was not run.
+`tallies.TestATeamWhoseModelsWereNeverSavedIsNotTurnedAway` shows it, and is marked as expected to fail.

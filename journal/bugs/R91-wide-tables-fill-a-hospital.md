@@ -1,6 +1,6 @@
 # R91: a large table and a heavy model take a hospital past 1 GiB
 
-**Status:** fixed in pass 2
+**Status:** open. If the disk fails while a hospital reads a large table from its data folder, the process that reads it crashes.
 
 **Found by:** an attempt to break the fix of R43.
 
@@ -60,3 +60,7 @@ One worked, and is fixed: a table that the disk had no room for stopped the whol
 The reader of a wide Parquet file came on top of a heavy model, if the operator listed that file while the model ran: [R164](R164-a-parquet-reader-beside-a-heavy-model.md), whose fix reads large row groups too.
 
 **An independent check of the changed test** found it as strict as before. It lost only its mark, and has the same records, seed, forest and limit.
+
+## What is still open
+The fault in the title was fixed in pass 2. A table's file was cut short under its mapping, which gives the same signal as a page that cannot be read. Counting on it ended the process with SIGBUS. No real disk was made to fail.
+`recordset.TestATableThatCannotBeReadGivesAnErrorAndNoCrash` shows it, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # S285: a hospital that reaches eight members of twelve holds up every score
 
-**Status:** fixed in version 2
+**Status:** open. If a hospital reaches exactly a quorum and one of those members withholds its share of the coin, scores can wait for the stall time.
 
 **Found by:** the outside check, with 12 members, 15 hospitals and proofs.
 
@@ -40,3 +40,7 @@ Two things were rejected without being built.
 Two independent readings found the cost above, and a race: after a pause of the members, a stale `needs_no_time` could stand for over a second. The hospital now looks every 50 ms.
 
 By reading, two cases still cost up to the stall time. One of exactly nine members in reach may answer pings and withhold its share. Or every cut link may break in the middle of a request, which its member takes to be arriving.
+
+## What is still open
+The fault in the title was fixed in version 2. A hospital had real streams to three members of four, which answered only pings. A task that was set to wait for its coin did not count as stuck within 5 s. The test tosses no coin, and measures no score's wait.
+`coordinator.TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck` shows it, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # S4: second scores filled the queue, blocked each other, stalled an honest hospital, or were dropped
 
-**Status:** fixed in pass 1
+**Status:** open. One hospital that claims an overrun on a team's second score keeps that team ranked apart until members revoke the hospital.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -34,3 +34,8 @@ Requiring a second cohort to hold the first: after a revocation there may be non
 ## Attempts to break the fix
 A hostile reading found no way past the limit of eight, or to lose a place in the queue. On shared records a second score could be no wider than the first: see [S32](S32-second-scores-on-shared-records.md).
 The changed tests are as strict.
+
+## What is still open
+The fault in the title was fixed in pass 1. One of ten hospitals claimed an overrun on one team's second score, and reported on all else. After a week of the ledger's time, most of it in jumps of a day, that team shared no cohort with the other. Without the lie it did.
+A hospital that withheld eight second scores of one team's unproved models did not hold up another team's. Proved models were not tried.
+`ledger.TestOneHospitalCannotKeepATeamRankedApart` shows it, and is marked as expected to fail.

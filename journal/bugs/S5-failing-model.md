@@ -1,6 +1,6 @@
 # S5: a model of 4 kB was never scored, and made every hospital absent
 
-**Status:** fixed in pass 1
+**Status:** open. A submission that K hospitals cannot finish, or claim not to, stays pending until f+1 operators set it aside.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -36,3 +36,7 @@ With the fix taken out, the attack on real nodes made 12 of 12 hospitals absent,
 is given up holds nothing that others need. It found no proved model that fails only at a hospital, so none that would be tried for ever; nothing would bound that. See also [P20](P20-constants-in-every-thread.md).
 An attempt on the second fix found that brief trouble still brought a claim ([S55](S55-innocent-model-blamed.md)), so the count of three failures is gone. With a planted error, a proved model was tried for ever ([S56](S56-proved-model-tried-for-ever.md)),
 and makes its hospital absent ([S57](S57-failing-proved-model.md)).
+
+## What is still open
+The fault in the title was fixed in pass 1. Five of ten hospitals claimed an overrun, and the other five reported. The tally still collected after a week of the ledger's time, most of it in jumps of a day. With four claims it did not.
+`ledger.TestASubmissionThatKHospitalsClaimComesToAnEnd` shows it, and is marked as expected to fail.

@@ -1,0 +1,54 @@
+package recordset
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+)
+
+// A page beyond the end of a file gives the same signal as one that the disk cannot read.
+func TestATableThatCannotBeReadGivesAnErrorAndNoCrash(t *testing.T) {
+	if bugtest.StillOpen(t, "R91") {
+		return
+	}
+	check := func(err error) {
+		if err != nil {
+			bugtest.SetUpFailed(t, err)
+		}
+	}
+	terms := challenge.File{Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1}}
+	terms.Features, terms.Label, terms.Classes = []string{"x"}, "y", []string{"well", "ill"}
+	spec, err := terms.Spec()
+	check(err)
+	b := onnx.NewBuilder()
+	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	prepared, err := prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))
+	check(err)
+	loader := testLoader(ht.Key)
+	loader.scratch = filepath.Join(t.TempDir(), "data")
+	loader.inMemory.Add(mostTableBytes)
+	set, err := loader.Load(t.Context(), tableOf(t, model.MaxBatch), ledger.TestPanel("sepsis"), spec)
+	check(err)
+	if len(set.tables) == 0 {
+		bugtest.SetUpFailed(t, "the table is not on disk")
+	}
+	defer set.Read()()
+	_, err = set.Integers.Count(prepared.Proved)
+	check(err)
+
+	for _, table := range set.tables {
+		check(table.file.Truncate(0))
+	}
+	if _, err := set.Integers.Count(prepared.Proved); err == nil {
+		t.Error("records that cannot be read were counted")
+	}
+}

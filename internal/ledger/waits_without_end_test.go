@@ -1,0 +1,112 @@
+package ledger_test
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The five hospitals that report would make a safe cohort.
+func TestASubmissionThatKHospitalsClaimComesToAnEnd(t *testing.T) {
+	if bugtest.StillOpen(t, "S5") {
+		return
+	}
+	stillWaits := func(claims uint32) (why string) {
+		s := newStage(10, shortTimers)
+		number := s.save("ada")
+		s.claimAt(number, firstSeats(claims)...)
+		s.report(number, firstSeats(10)[claims:]...)
+		for range 7 {
+			s.wait(3*time.Minute, s.sealed(number), firstSeats(claims)...)
+			s.BlockAt(s.At.TimeMs+(24*time.Hour).Milliseconds(), s.NextProposer())
+		}
+		if len(lt.Must(s.View().Agenda()).Collecting) == 0 {
+			return ""
+		}
+		return "it still waits after a week: " + whyItWaits(s.Consortium, number)
+	}
+	if why := stillWaits(4); why != "" {
+		bugtest.SetUpFailed(t, "with four claims, "+why)
+	}
+	if why := stillWaits(5); why != "" {
+		t.Error("with five claims,", why)
+	}
+}
+
+// The hospital stays present, reports on all else, and claims that ada's model overruns whenever it is scored again.
+func TestOneHospitalCannotKeepATeamRankedApart(t *testing.T) {
+	if bugtest.StillOpen(t, "S4") {
+		return
+	}
+	const away, spiteful = 9, 0
+	shareACohort := func(lies bool) bool {
+		s := newStage(10, nil)
+		withholds := func(seat uint32, t *wire.Tally) bool {
+			return lies && seat == spiteful && t.Rescores != 0 && t.Team == "ada"
+		}
+		adas := s.saveWithout(10, away)
+		s.wait(time.Minute, s.sealed(adas), spiteful)
+		s.wait(time.Second, nil, away)
+		bobs := s.save("bob")
+		for round := range 21 {
+			s.serve(withholds, firstSeats(10)...)
+			s.claim(spiteful, lt.Must(s.View().Agenda()).Collecting...)
+			s.wait(30*time.Second, nil, spiteful, away)
+			if round%3 == 1 {
+				s.BlockAt(s.At.TimeMs+(24*time.Hour).Milliseconds(), s.NextProposer())
+			}
+		}
+		if s.Tally(adas).Result == nil || s.Tally(bobs).Result == nil {
+			bugtest.SetUpFailed(t, "a first score is missing")
+		}
+		ranked := func(first uint64) []uint32 {
+			return s.Tally(cmp.Or(s.status(first).RescoredAs, first)).Seal.GetCohort()
+		}
+		t.Logf("with a liar %t: their latest cohorts are %v and %v, among %d tallies", lies, ranked(adas), ranked(bobs), lt.Must(s.View().Agenda()).Tallies)
+		return slices.Equal(ranked(adas), ranked(bobs))
+	}
+	if !shareACohort(false) {
+		bugtest.SetUpFailed(t, "the teams are ranked apart though nobody lies")
+	}
+	if !shareACohort(true) {
+		t.Error("after a week, one hospital's claim still keeps ada and bob ranked apart")
+	}
+}
+
+// The team that is refused keeps no place, so those that have room take it again as they free it.
+func TestAFewTeamsJobsKeepNoOtherTeamOut(t *testing.T) {
+	if bugtest.StillOpen(t, "S52") {
+		return
+	}
+	c, holders := lt.New(4), strings.Fields("ada bob cyd dan eve fay gus hal ida jon kim lee max ned")
+	c.LaunchTraining(c.Spec("sepsis"), 60, &wire.Policy{AnyTeam: true, Budget: 40 * roundCost}, append(holders, "zoe")...)
+	large := func(title string) *wire.JobSpec {
+		job := titled(title, 1)
+		job.Architecture, job.Hidden = wire.Architecture_ARCHITECTURE_NETWORK, 666
+		return job
+	}
+	running := map[string][]byte{}
+	for _, team := range holders {
+		running[team] = c.Start(team, large("first"))
+	}
+	var refusal error
+	for _, team := range holders {
+		refusal = c.Block(c.Train("zoe", large("first"))).Verdicts[0]
+		if refusal == nil {
+			return
+		}
+		if !strings.Contains(refusal.Error(), "room in the members' memory") {
+			bugtest.SetUpFailed(t, refusal)
+		}
+		if err := c.Block(c.Stop(team, running[team]), c.Train(team, large("second"))).Verdicts[0]; err != nil {
+			bugtest.SetUpFailed(t, err)
+		}
+	}
+	t.Error("the other teams have begun second jobs since zoe asked, and zoe's first is still refused:", refusal)
+}

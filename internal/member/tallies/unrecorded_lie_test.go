@@ -1,0 +1,28 @@
+package tallies_test
+
+import (
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAFalseReportThatComesAfterTheScoreGoesOnRecord(t *testing.T) {
+	if bugtest.StillOpen(t, "K26") {
+		return
+	}
+	r := newRig(t)
+	number := r.save()
+	late := r.FalseReport(number, 0)
+	if err := r.deliver(1, r.FalseReport(number, 1)); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
+		bugtest.SetUpFailed(t, []any{"a false report that is in time gives", err})
+	}
+	r.sealWithout(number)
+	r.CatchUp()
+	r.Publish(number)
+	r.CatchUp()
+	if err := r.deliver(0, late); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
+		t.Fatalf("a false report that is late is not found false, and gives: %v", err)
+	}
+	r.Await("its accusation", func() bool { return r.accuses(number, wire.Role_ROLE_HOSPITAL, 0) })
+}

@@ -600,7 +600,7 @@ def second_scores(h):
         if sound and score["records"] < earlier["records"]:
             narrower[score["team"], score["challenge"], cohort] += 1
             wider = {frozenset(s["hospitals"]) for s in h.last_scores.values()
-                     if not s["final"] and (s["team"], s["challenge"]) == (score["team"], score["challenge"]) and s["records"] > score["records"]}
+                     if not s["final"] and (s["team"], s["challenge"]) == (score["team"], score["challenge"]) and s["records"] > score["records"] and s["tally"] < score["tally"]}
             yield narrower[score["team"], score["challenge"], cohort] <= len(wider), f"{name}, with fewer records, which only a team's best in each group may have"
 
 

@@ -78,6 +78,26 @@ func TestNoPagePromisesASecondScoreThatTheBudgetCannotPayFor(t *testing.T) {
 	m.says(fmt.Sprint("/submissions/", number), http.StatusOK, "which it has not now")
 }
 
+// F271
+func TestAScoreThatIsScoredAgainKeepsItsPage(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	m.Launch(m.Spec("flu"), slices.Repeat([]uint64{100}, 10), "ada")
+	number, reports := m.Save("ada", "flu", "narrow"), new(wire.Vouch)
+	for seat := range uint32(5) {
+		reports.Reports = append(reports.Reports, m.Keep(number, seat, m.Report(number, seat)))
+	}
+	m.Accept(m.Vouches(m.Quorum(), reports)...)
+	for m.Tally(number).Seal == nil {
+		m.BlockAt(m.At.TimeMs+500, m.NextProposer())
+	}
+	m.Publish(number)
+	for seat := uint32(5); seat < 10; seat++ {
+		m.Accept(m.Working(lt.HospitalName(seat)))
+	}
+	m.says(fmt.Sprint("/submissions/", number), http.StatusOK, "scored again, as number 2", "Once published")
+}
+
 func TestRulesAndRanksSayWhatTheyCount(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, lt.New(1))

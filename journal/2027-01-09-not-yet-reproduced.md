@@ -16,7 +16,7 @@ A review of `3cb015e8` listed these from the code, the documents and this journa
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
 | S16 | A few teams' large circuits can hold others up. | 39, 101 |
 | S903, K30, R10 | Uploads and repairs of large models can outlast their limits. | 7, 141 |
-| M3, H3 | What is left of those: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB, and a large run still waits for another panel's. | 14, 318 |
+| M3 | What is left of it: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB. | 14, 318 |
 | P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
 | K23, K24 | A member or a hospital can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
@@ -29,8 +29,19 @@ A review of `3cb015e8` listed these from the code, the documents and this journa
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
 | K38, Y9 to Y11, Y13, Y14, Y16, Y19, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
 
+## Checks that became looser after version 2
+
+An independent reading found these. Each should be made as strict as it was, or replaced.
+
+- The outside check of promise 110, and the mixed simulation, allow a narrower second score for each of a team's earlier cohorts. The fix of G3 needs that, but the outside check does not ask that the model led its team there.
+- The outside check excuses a score with waived bins from two checks of figures, a noisy score from having its ranking figure, and a late enrolment's refusal from the closing time.
+- `metrics.TestCoverageOfTimesAndNumbers`, and the noisy half of `TestAPairedIntervalCoversTheTrueDifferenceInALoss`, test version 2's formulas. The test of version 3's sets no upper limit on coverage.
+
 ## Leads from independent tests
 
+- Intervals of R² are about five times as wide as in version 2, and those of the C-index 2.7 times. The first ignores `resolution`, so sound older scores probably get errata.
+- A plan's `--nothing-lost` may ignore members' witnesses, and a rollback across a large growth may silence members while `recover` finds nothing to do.
+- A false share of the noise's coin goes on no record.
 - A member that has left, and restarts, may stop before the others release it.
 - Newcomers' denials may count towards a quorum that lacks a blob.
 - One bad sector in `audit.log` may block audits of all later reports.

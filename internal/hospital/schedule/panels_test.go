@@ -38,12 +38,13 @@ func TestAnUrgentRunYieldsOnlyToOtherPanelsAndKeepsHalfTheTime(t *testing.T) {
 	}
 }
 
-func TestALongRunWaitsOnlyForThoseOfItsOwnPanel(t *testing.T) {
+// F273: side by side, both would outlast their leases. In turn, the first one's report renews the other's.
+func TestLongRunsOfAllPanelsGoOneAtATime(t *testing.T) {
 	s := New(2)
 	begins := func(panel string) bool {
 		return s.QueueForTier(Long, Turn{Panel: panel}, nil, 0).(*Permit).IsAdmitted()
 	}
-	if first, second, other := begins("heavy"), begins("heavy"), begins("light"); !first || second || !other {
+	if first, second, other := begins("heavy"), begins("heavy"), begins("light"); !first || second || other {
 		t.Errorf("the first began: %v, the second: %v, and another panel's: %v", first, second, other)
 	}
 }

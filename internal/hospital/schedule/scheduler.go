@@ -3,7 +3,6 @@
 package schedule
 
 import (
-	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -55,9 +54,8 @@ type Scheduler struct {
 	openProofs Semaphore
 	// A task in the long or the overrun tier holds the tier in place of model memory, so that however
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
-	largeTier, overrunTier Semaphore
-	longTiers              sync.Map // of *Semaphore, by panel, since one panel's run can outlast another's lease
-	longProofTier          proofTier
+	longTier, largeTier, overrunTier Semaphore
+	longProofTier                    proofTier
 	// Heavy is the memory, in bytes, of the ordinary and long tasks whose models are heavy. Each is admitted whole, and keeps its part to the end.
 	Heavy Semaphore
 }
@@ -67,7 +65,7 @@ func New(cores int) *Scheduler {
 		modelMemory: Semaphore{Capacity: modelMemoryUnits}, bulkyMemory: Semaphore{Capacity: modelMemoryUnits},
 		admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
 		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores}, openProofs: Semaphore{Capacity: min(cores, maxRuns)},
-		longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
+		longTier: Semaphore{Capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
 		Heavy: Semaphore{Capacity: DefaultHeavyMiB << 20},
 	}
 }
@@ -134,8 +132,7 @@ func (s *Scheduler) queueToFetch(t Turn, form *ledger.Form) *Permit {
 func (s *Scheduler) QueueForTier(l Tier, t Turn, form *ledger.Form, overruns int) Room {
 	switch l {
 	case Long:
-		tier, _ := s.longTiers.LoadOrStore(t.Panel, &Semaphore{Capacity: 1})
-		return tier.(*Semaphore).Queue(t.Due, 1, 1)
+		return s.longTier.Queue(t.Due, 1, 1)
 	case Large:
 		return s.largeTier.Queue(t.Due, 1, 1)
 	case Overrun:

@@ -8,7 +8,7 @@ type Tier int
 const (
 	// An Ordinary run is short, and is never interrupted.
 	Ordinary Tier = iota
-	// Long runs go one at a time for each panel, and long proofs one at a time. Both yield their cores to ordinary ones.
+	// Long runs go one at a time, as do long proofs, and both yield their cores to ordinary ones.
 	Long
 	// Runs on large images, or of large files, can take many minutes and most of the memory. They go one at a time,
 	// apart from long runs, and yield to ordinary ones even if the hospital then looks stalled in their own challenge.

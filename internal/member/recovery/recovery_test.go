@@ -11,6 +11,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -174,4 +175,21 @@ func TestItStartsAgainWhenAPeerKnowsOfNewerMembers(t *testing.T) {
 	if !errors.Is(err, ErrStartAgain) {
 		t.Errorf("it gave %v", err)
 	}
+}
+
+// One peer is down, and another can be reached only through the one that answers.
+func TestAnIntactMemberStartsAtOneEndOfACutLink(t *testing.T) {
+	if bugtest.StillOpen(t, "F270") {
+		return
+	}
+	m := decided(t, lt.New(4))
+	synctest.Test(t, func(t *testing.T) {
+		s := newStart(t, m, t.TempDir())
+		s.peers.Answer(2, &wire.LastVotes{Height: m.At.Height, Current: true})
+		minute, cancel := context.WithTimeout(s.life, time.Minute)
+		defer cancel()
+		if err := s.FetchLastVotes(minute); err != nil {
+			t.Errorf("it waits for a peer that it cannot reach directly: %v", err)
+		}
+	})
 }

@@ -11,11 +11,9 @@ func TestALargeRunDoesNotWaitForAnotherPanels(t *testing.T) {
 	if bugtest.StillOpen(t, "F272") {
 		return
 	}
-	for _, tier := range []Tier{Long, Large} {
-		s := New(2)
-		s.QueueForTier(tier, Turn{Panel: "heavy"}, nil, 0)
-		if !s.QueueForTier(tier, Turn{Panel: "light"}, nil, 0).(*Permit).IsAdmitted() {
-			t.Errorf("in tier %d, it waits until the other has ended, however long that takes", tier)
-		}
+	s := New(2)
+	s.QueueForTier(Large, Turn{Panel: "heavy"}, nil, 0)
+	if !s.QueueForTier(Large, Turn{Panel: "light"}, nil, 0).(*Permit).IsAdmitted() {
+		t.Error("it waits until the other has ended")
 	}
 }

@@ -13,6 +13,8 @@ A review of `3cb015e8` listed these from the code, the documents and this journa
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
 | | **Waits** | |
+| K15 | Disks that are lost in quick succession can stop the ledger until operators sign. `bench faults --derail` with seed 630471701 broke promise 7 before the window was shortened, and has not been run since. | 7, 19 |
+| K14 | What is left of it: after all members move at once, a hospital that is wiped before its next report still retires its challenges, and teams are not told of a retirement. | 7, 20 |
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
 | S16 | A few teams' large circuits can hold others up. | 39, 101 |
 | S903, K30, R10 | Uploads and repairs of large models can outlast their limits. | 7, 141 |
@@ -27,7 +29,7 @@ A review of `3cb015e8` listed these from the code, the documents and this journa
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
-| K38, Y9 to Y11, Y13, Y14, Y16, Y19, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
+| K38, Y10, Y11, Y13, Y14, Y16, Y19, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
 
 ## Checks that became looser after version 2
 

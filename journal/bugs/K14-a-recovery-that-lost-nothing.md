@@ -1,6 +1,6 @@
 # K14: after a recovery that lost nothing, a hospital that loses its folder retires its challenges
 
-**Status:** fixed
+**Status:** fixed in part. [What is left](../2027-01-09-not-yet-reproduced.md) has no marked test yet.
 
 **Found by:** drawn fault workloads.
 

@@ -13,7 +13,7 @@ With temperatures from 0 to 45 and no sample, a constant got 0.284 on that targe
 The squared errors are counted finely, but the variance came from truths that were rounded to a grid with steps wider than their deviation. The interval allowed nothing for that.
 
 ## Fix
-In version 3, R² is left out if rounding would typically move it by over 0.02. Its interval allows for the worst rounding. Where rounding could account for all of it, it is held to twice what the bins' values explain, in which the roundings cancel.
+In version 3, R² is left out if rounding would typically move it by over 0.02. Its interval allows for the worst rounding. A model whose counts are those of a constant is held to 0 ([F261](F261-the-cap-on-r2-swaps-ranks.md)).
 `challenge check` warns of a ranking by R² without a sample. Counting the truths' squares would be exact, but takes another table in every proof of inference.
 
 ## Cost

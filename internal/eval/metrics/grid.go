@@ -106,28 +106,51 @@ func (c Counts) allowInR2(m *Metrics, metric *Metric, ofSquares Interval) {
 		}
 	}
 	m.Intervals[metric.Name] = offGrid(m.Intervals[metric.Name])
-	if c.Errors == nil {
-		return
-	}
-	// Where the roundings could account for all of an R², it is held to what the bins show, in which they cancel.
-	// A model's bins keep most of what it explains, so twice that leaves any other figure as it is.
-	if floor := 1 - square(m.Enclosures[c.Figure("rmse")][1])/least; floor <= 0 {
-		shown := (float64(2*t.explained(mean)) - square(*m.Named(c.Figure("mean_error")))) / spread
-		*value = min(*value, max(shown, floor))
-		m.Intervals[metric.Name] = m.Intervals[metric.Name].holding(Interval{*value, *value})
+	// Only the roundings can put a constant above 0. Any other R² stays as it is, and so in the order of the squared errors.
+	if *value > 0 && c.Errors != nil && c.isOfAConstant() {
+		*value = 0
+		m.Intervals[metric.Name] = m.Intervals[metric.Name].holding(Interval{})
 		if ends, found := m.Enclosures[metric.Name]; found {
-			m.Enclosures[metric.Name] = ends.holding(Interval{*value, *value})
+			m.Enclosures[metric.Name] = ends.holding(Interval{})
 		}
 	}
 }
 
-// explained returns by how much the bins' values lower the variance of truths that have this mean, or 0 if they do not.
-func (t *table) explained(mean float64) float64 {
-	usual := t.risk(quantile(t.columns, 0.5)) // which keeps the result for a single bin at exactly 0
-	centre, _ := t.mean(func(_, bin int) float64 { return t.risk(bin) - usual })
-	explained, _ := t.mean(func(row, bin int) float64 {
-		prediction := t.risk(bin) - usual - centre
-		return prediction * (float64(2*(t.truth(row)-mean)) - prediction)
-	})
-	return max(explained, 0)
+// isOfAConstant reports whether one prediction for every record would give both of a number's exact tables.
+// The bins alone cannot tell, since one may hold very different predictions. But a constant's errors mirror the truths, record for record.
+func (c Counts) isOfAConstant() bool {
+	errors := c.errorTable()
+	t, step := errors.truths, errors.errorStep()
+	usual := t.risk(quantile(t.columns, 0.5))
+	for bin, records := range t.columns {
+		if records > 0 && math.Abs(t.risk(bin)-usual) > step {
+			return false
+		}
+	}
+	least, most := math.Inf(-1), math.Inf(1) // that the constant can be
+	column, unmatched := len(errors.columns), 0.0
+	for row, records := range t.rows {
+		low, high := t.recordedRange(row)
+		for records > 0 {
+			for ; unmatched == 0; unmatched = errors.columns[column] {
+				if column--; column < 0 {
+					return false
+				}
+			}
+			least, most = max(least, low+errors.errors[column].Least-step), min(most, high+errors.errors[column].Most+step)
+			matched := min(records, unmatched)
+			records, unmatched = records-matched, unmatched-matched
+		}
+	}
+	return least <= most
+}
+
+// recordedRange narrows [table.truthRange] to the multiples of the target's resolution, if it has one.
+func (t *table) recordedRange(row int) (low, high float64) {
+	const slack = 0.01 // of a unit, for the last bits of a float32
+	low, high = t.truthRange(row)
+	if unit := float64(t.target.Resolution); unit > 0 {
+		return min(float64(unit*math.Ceil(low/unit-slack)), t.truth(row)), max(float64(unit*math.Floor(high/unit+slack)), t.truth(row))
+	}
+	return low, high
 }

@@ -35,3 +35,35 @@ func TestNoModelThatIgnoresThePatientHasAnR2Above0(t *testing.T) {
 		t.Errorf("only %d scores have an R²", shown)
 	}
 }
+
+// F261: R² was held to what the bins explain, which is little if they were fitted to a sample that lacks the records that matter.
+func TestR2DoesNotRestOnTheBins(t *testing.T) {
+	const records, fittedTo = 8000, 2000
+	for _, resolution := range []float64{0.1, 1} {
+		for _, slope := range []float64{0, 0.05, 0.2} {
+			for _, ofFlag := range []float64{0, 3, 9} {
+				drawn := 0
+				draw := func(r *rand.Rand) (p patient) {
+					drawn++
+					expected := 1.5 + slope*float64(2*r.IntN(2)-1) + ofFlag*oneIf(drawn > fittedTo && drawn%150 == 0)
+					p.truth, p.by[0].values = resolution*math.Round((expected+r.ExpFloat64()-1)/resolution), []float32{float32(expected)}
+					return p
+				}
+				number := numberOn(gridFor(draw, 64, 90), 0)
+				number.Resolution, drawn = float32(resolution), 0
+				p, random := populationOf(cohortKind{target: number, draw: draw}, trialNoises[0], false, records), rand.New(rand.NewPCG(1, 1))
+				counted, noise := p.countsOf(random.Perm(records)), p.noise(random)
+				got := p.scoreOf(records, counted, noise, func(*wire.Row) {}).Metrics
+				ofCounts := *p.scoreOf(records, counted, noise, func(row *wire.Row) { row.Figures = 2 }).Metrics.R2
+				if slope == 0 && ofFlag == 0 {
+					ofCounts = min(ofCounts, 0)
+				}
+				if truth, ends := trueFigures(number, p.patients, 0)["r2"], got.Intervals["r2"]; got.R2 == nil {
+					t.Errorf("resolution %g, slope %g, flag %g: there is no R²", resolution, slope, ofFlag)
+				} else if *got.R2 != ofCounts || truth < ends[0] || truth > ends[1] {
+					t.Errorf("resolution %g, slope %g, flag %g: R² is %.4f in %.4f, by the counts %.4f, and truly %.4f", resolution, slope, ofFlag, *got.R2, ends, ofCounts, truth)
+				}
+			}
+		}
+	}
+}

@@ -24,6 +24,9 @@ type OwnResult struct {
 	RankBy    string `json:"rank_by"`
 	score.Result
 	Subgroups []score.Subgroup `json:"subgroups,omitempty"`
+	// The figures are of the same version as the submission's score, and so can have errata as that does.
+	AllErrata []score.Erratum `json:"errata,omitempty"`
+	Erratum   string          `json:"erratum,omitempty"`
 }
 
 // OwnResults runs the models of some submissions on the enrolled records. It sends nothing but
@@ -86,6 +89,7 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 	return &OwnResult{
 		Challenge: exact.Name, Team: t.Team, Title: submission.Title, Tally: t.Number, Final: t.Entered != 0,
 		Records: own.Records, RankBy: exact.RankBy, Result: own.Result, Subgroups: own.Subgroups,
+		AllErrata: own.AllErrata, Erratum: own.Erratum,
 	}, nil
 }
 

@@ -94,4 +94,9 @@ func writeOwnResults(w io.Writer, name string, results []*hospital.OwnResult) {
 		}
 		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n", r.Tally, r.Team, r.Records, metrics.Find(r.RankBy).TitleIn(r.Scored().Kinds()), value, interval, r.Title)
 	}
+	for _, r := range results {
+		if r.Erratum != "" {
+			cli.Wrap(w, "", fmt.Sprintf("Submission %d: %s", r.Tally, r.Erratum))
+		}
+	}
 }

@@ -291,6 +291,12 @@ func (t *table) baselines() map[string]float64 {
 		return map[string]float64{"c_index": 0.5}
 	case t.total <= 0:
 		return nil
+	case t.seeksBestConstant():
+		deviation := math.Inf(1)
+		for row := range t.rows {
+			deviation = min(deviation, t.lossOfConstant(math.Abs, t.truth(row)))
+		}
+		return map[string]float64{"mae": max(deviation, 0), "rmse": root(t.lossOfConstant(square, t.centre())), "r2": 0}
 	case t.target != nil:
 		median := t.truth(quantile(t.rows, 0.5))
 		var mean, deviation, spread float64

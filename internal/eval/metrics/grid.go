@@ -85,8 +85,8 @@ func (m *Metrics) shift(name string, change Interval) {
 func (c Counts) allowInR2(m *Metrics, metric *Metric, ofSquares Interval) {
 	t, value := c.values(), *metric.field(m)
 	spread, _ := variance(t)
-	mean, _ := t.mean(func(row, _ int) float64 { return t.truth(row) })
-	blind := func(int) float64 { return mean }
+	centre := t.centre()
+	blind := func(int) float64 { return centre }
 	ofSpread, ofMean := t.changeOffGrid(square, blind), t.changeOffGrid(signed, blind)
 	least, most := spread+ofSpread[0]-square(max(-ofMean[0], ofMean[1])), spread+ofSpread[1]
 
@@ -132,10 +132,12 @@ func (c Counts) isOfAConstant() bool {
 	for row, records := range t.rows {
 		low, high := t.recordedRange(row)
 		for records > 0 {
-			for ; unmatched == 0; unmatched = errors.columns[column] {
-				if column--; column < 0 {
+			for unmatched == 0 {
+				if column == 0 {
 					return false
 				}
+				column--
+				unmatched = errors.columns[column]
 			}
 			least, most = max(least, low+errors.errors[column].Least-step), min(most, high+errors.errors[column].Most+step)
 			matched := min(records, unmatched)

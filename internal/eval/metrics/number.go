@@ -47,10 +47,10 @@ func (t *table) mean(of func(row, column int) float64) (float64, slope) {
 func square(x float64) float64 { return float64(x * x) }
 func signed(x float64) float64 { return x }
 
-// variance is that of the truth: the squared error of always predicting its mean, which is clipped as any other is.
+// variance is that of the truth: the squared error of always predicting its centre, which is clipped as any other is.
 func variance(t *table) (float64, slope) {
-	mean, _ := t.mean(func(row, _ int) float64 { return t.truth(row) })
-	return t.mean(func(row, _ int) float64 { return square(loss.Clipped(t.terms, t.truth(row)-mean)) })
+	centre := t.centre()
+	return t.mean(func(row, _ int) float64 { return square(loss.Clipped(t.terms, t.truth(row)-centre)) })
 }
 
 // rSquared is undefined if the truth does not vary, or varies by less than noise could make it seem to.

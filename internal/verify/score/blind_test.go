@@ -67,3 +67,30 @@ func TestR2DoesNotRestOnTheBins(t *testing.T) {
 		}
 	}
 }
+
+// F260: under a clip, the best constant for skewed truths is near their mode, and the baselines took their mean and median.
+func TestNoConstantBeatsTheBaselineOfClippedErrors(t *testing.T) {
+	const records = 10_000
+	for _, clip := range []float64{3, 7} {
+		for _, noise := range []trialNoise{trialNoises[0], trialNoises[1]} {
+			for _, constant := range []float32{2, 3, 3.5, 6} {
+				draw := func(r *rand.Rand) (p patient) {
+					p.truth, p.by[0].values = min(math.Exp(1.3+1.1*r.NormFloat64()), 90), []float32{constant}
+					return p
+				}
+				p, random := populationOf(cohortKind{target: numberOn(gridFor(draw, 64, 90), clip), draw: draw}, noise, false, records), rand.New(rand.NewPCG(1, 1))
+				s := p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(*wire.Row) {})
+				if r2 := s.Metric("clipped_r2"); r2 != nil && *r2 > 0.02*oneIf(noise.terms != nil) {
+					t.Errorf("clip %g, %s: always %g has an R² of %.4f", clip, noise.name, constant, *r2)
+				} else if r2 == nil && clip == 7 {
+					t.Errorf("clip %g, %s: R² is left out, because %s", clip, noise.name, s.Metrics.LeftOut["clipped_r2"])
+				}
+				for _, name := range []string{"clipped_mae", "clipped_rmse"} {
+					if got, baseline := *s.Metric(name), *s.Baseline(name); got < 0.98*baseline {
+						t.Errorf("clip %g, %s: always %g has a %s of %.4f, and the baseline is %.4f", clip, noise.name, constant, name, got, baseline)
+					}
+				}
+			}
+		}
+	}
+}

@@ -235,7 +235,14 @@ func addTrueErrors(figures map[string]float64, t *wire.Target, patients []patien
 	name := target.Table{Target: t}.Figure
 	figures[name("mae")] = meanOver(patients, func(p patient) float64 { return math.Abs(miss(p)) })
 	figures[name("mean_error")], figures[name("rmse")] = meanOver(patients, miss), math.Sqrt(squares)
-	figures[name("r2")] = 1 - squares/meanOver(patients, func(p patient) float64 { return min((p.truth-mean)*(p.truth-mean), clip*clip) })
+	ofConstant := func(c float64) float64 {
+		return meanOver(patients, func(p patient) float64 { return min((p.truth-c)*(p.truth-c), clip*clip) })
+	}
+	blind := ofConstant(mean)
+	for i, deviation := -40.0, math.Sqrt(blind); i <= 40 && t.Clipped; i++ {
+		blind = min(blind, ofConstant(mean+deviation*i/40))
+	}
+	figures[name("r2")] = 1 - squares/blind
 }
 
 func addTrueAgreement(figures map[string]float64, classes int, patients []patient) {

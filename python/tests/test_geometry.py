@@ -75,7 +75,7 @@ PLANES = ["plane.nii", "flipped.nii", "thin.nii", "series/0"]
 @pytest.mark.usefixtures("files")
 def test_each_mask_lies_on_each_input_or_is_refused() -> None:
     placed = {
-        *itertools.product([*VOLUMES, "both.nii", "t1.nii|t1.nii"], VOLUMES),
+        *itertools.product([*VOLUMES, "both.nii", "t1.nii|t1.nii", "t1.nii|ras.nii"], VOLUMES),
         *itertools.product([*PLANES, "plane.nii|plane.nii"], PLANES),
         *itertools.product(["series/0", "xray.dcm", "0.png", "0.png|0.png"], ["series/0", "xray.dcm", "0.png"]),
         *itertools.product([SLICES, PICTURES], repeat=2),

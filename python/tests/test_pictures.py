@@ -164,10 +164,12 @@ def test_a_sample_that_windows_zipped_keeps_its_arrays() -> None:
         ("high low", "ill,liver,tumour", True, "wrong order"),
     ],
 )
+@pytest.mark.parametrize("labels", [[0, 1], [0, 1, 2]])
 def test_masks_are_sent_only_in_a_known_order(
-    outputs: str, stated: str, is_labelled: bool, refusal: str | None
+    labels: list[int], outputs: str, stated: str, is_labelled: bool, refusal: str | None
 ) -> None:
     masks = ", ".join(f'{{ label = "{name}", mask = {{ input = "x", axes = 2 }} }}' for name in ("liver", "tumour"))
+    masks = masks.replace("axes = 2", f"axes = 2, labels = {labels}", 1)
     declared = ", ".join(f"bool[1, 3, 4] {name}" for name in outputs.split())
     challenge(
         f'inputs = [{{ name = "x", shape = [3, 4] }}]\ntargets = [{{ label = "ill", classes = ["0", "1"] }}, {masks}]',
@@ -180,3 +182,15 @@ def test_masks_are_sent_only_in_a_known_order(
     Path("set/labels.csv").write_text("x,ill,liver,tumour\nx.npy,0,low.npy,high.npy\n" if is_labelled else "x\nx.npy\n")
     with pytest.raises(tallyboard.BadModel, match=refusal) if refusal else nullcontext():
         _program.run(["model", "check", "m.onnx", "--challenge=c.toml", "--sample=set", f"--outputs={stated}"])
+
+
+def test_a_palette_that_would_invert_a_mask_is_refused() -> None:
+    challenge(
+        'inputs = [{ name = "x", shape = [3, 4] }]\ntargets = [{ label = "y", mask = { input = "x", axes = 2 } }]',
+        "m (float[1, 3, 4] x) => (bool[1, 3, 4] y) { y = Cast<to = 9>(x) }",
+    )
+    paletted(np.repeat([255, 0], 3), INDICES % 2).save("set/y.png")
+    Path("set/labels.csv").write_text("x,y\nL.png,y.png\n")
+    assert answer("check", "set") is None
+    with pytest.raises(tallyboard.SetupError, match="no palette"):
+        patients.convert("set/labels.csv", "out", ["x"], {"y": "x"})

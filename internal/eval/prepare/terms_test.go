@@ -32,6 +32,7 @@ func TestAKeptModelFitsOnlyItsOwnTerms(t *testing.T) {
 		"unit":                func(s *wire.ChallengeSpec) { s.Columns[0].Unit = "g" },
 		"order of categories": func(s *wire.ChallengeSpec) { slices.Reverse(s.Columns[1].Categories) },
 		"order of classes":    func(s *wire.ChallengeSpec) { slices.Reverse(s.Targets[0].Classes) },
+		"scale of the target": func(s *wire.ChallengeSpec) { s.Targets[0].ErrorScale = &wire.Scale{High: 100} },
 		"label":               func(s *wire.ChallengeSpec) { s.Targets[0].Label = "survived" },
 	} {
 		other := proto.CloneOf(spec)

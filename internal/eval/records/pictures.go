@@ -96,6 +96,10 @@ func indicesIn(folder fs.FS, names []string, sides []int) (indices []float32) {
 		switch {
 		case hasPalette && slices.ContainsFunc(paletted.Palette, isForShow):
 			for _, index := range paletted.Pix {
+				// A palette that was fitted to a picture has its colours in any order, and may give the black background any index.
+				if (index != 0 && isLevel(paletted.Palette[index], 0) && !isLevel(paletted.Palette[0], 0)) || (index == 0 && isLevel(paletted.Palette[0], 0xffff)) {
+					return nil
+				}
 				indices = append(indices, float32(index))
 			}
 		case isGrey && data[bitDepthAt] == 1:
@@ -107,6 +111,11 @@ func indicesIn(folder fs.FS, names []string, sides []int) (indices []float32) {
 		}
 	}
 	return indices
+}
+
+func isLevel(c color.Color, level uint32) bool {
+	r, g, b, _ := c.RGBA()
+	return r == level && g == level && b == level
 }
 
 // isForShow reports whether a colour is bright or not grey. A program that shrinks a grey file of labels makes a palette with none such.

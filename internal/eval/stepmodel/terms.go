@@ -65,6 +65,9 @@ func (m *Model) saltFor(spec *wire.ChallengeSpec) [wire.HashSize]byte {
 	for _, t := range spec.Targets {
 		add("target", t.Label, t.Event, t.Unit)
 		addNames(t.Classes)
+		if s := t.ErrorScale; s != nil { // to which the model rounds and clips its number
+			add("error scale", s.Decimals, s.Low, s.High)
+		}
 	}
 	return [wire.HashSize]byte(slices.Concat(parts[0], []byte(termsMark), wire.Digest("terms of an integer model", parts...)))
 }

@@ -24,10 +24,18 @@ from tallyboard.errors import ConversionError
 from tallyboard.results import Challenge
 
 # CatBoost takes no NaN for a category, so its users write some word in each gap.
-_GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "unknown", "Unknown", "None", "NA", "NaN", "<NA>", "", "?", "-1"]
+GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "unknown", "Unknown", "None", "NA", "NaN", "<NA>", "", "?", "-1"]
+GAP_WORDS += ["N/A", "n/a", "#N/A", "na", "null", "NULL", "."]
 _UNSEEN = "a word that no model has seen"
 _MOST_CASES = 50_000
 _MIXER = 0x4906BA494954CB65  # a statistic's key is a word's hash times the square of this
+
+
+def misspelt(category: str, feature: str) -> ConversionError:
+    return ConversionError(
+        f"the model does not know the category {category} of {feature}, and knows one that the challenge lacks. "
+        "Spell them as the challenge does, and fit it again"
+    )
 
 
 def _spellings(category: str, categories: list[str]) -> list[str]:
@@ -84,10 +92,12 @@ class Categorical:
                     yield word
 
         categories = self._challenge.categories[name]
-        hashes = self._hashes(name, [*_GAP_WORDS, *(word for c in categories for word in _spellings(c, categories))])
+        hashes = self._hashes(name, [*GAP_WORDS, *(word for c in categories for word in _spellings(c, categories))])
         held, spelt, lost = self._held(name), list[str](), list[str]()
         for category in categories:
             words = [w for w in _spellings(category, categories) if hashes[w] in held or list(known([w]))]
+            if category in words and name in self._challenge.may_be_missing:
+                words = [word for word in words if word == category or word not in GAP_WORDS]
             if len(words) > 1:
                 raise ConversionError(
                     f"the model takes {words[0]!r} and {words[1]!r} for different categories of {name}, and "
@@ -96,13 +106,10 @@ class Categorical:
             spelt.append(words[0] if words else category)
             lost += [] if words else [category]
         if lost and held - set(hashes.values()):
-            raise ConversionError(
-                f"the model does not know the category {lost[0]} of {name}, and knows one that the challenge lacks. "
-                "Spell them as the challenge does, and fit it again"
-            )
+            raise misspelt(lost[0], name)
         if name not in self._challenge.may_be_missing:
             return [_UNSEEN, *spelt]
-        gap = next(known([word for word in _GAP_WORDS if word not in spelt]), _UNSEEN)
+        gap = next(known([word for word in GAP_WORDS if word not in spelt]), _UNSEEN)
         if gap == _UNSEEN and next(known(spelt), None):
             self._gapless.append(name)
         return [gap, *spelt]

@@ -37,7 +37,10 @@ def require_alike(
         raise ConversionError(f"the conversion to ONNX cannot be checked, since only one side gives {min(unmatched)}")
     valued = [name for name in scored if name in own]
     slack = np.column_stack([_slack(name, own[name].to_numpy(), challenge) for name in valued])
-    differs = _require_same_values(fitted, challenge, records, own[valued], converted[valued].to_numpy(), slack, kind)
+    theirs = converted[valued].copy()
+    for name in (name for name in valued if name.endswith(":class")):  # 32 bits may part votes that are tied as scored
+        theirs[name] = np.where(own[name].to_numpy() == converted[name + ":scored"].to_numpy(), own[name], theirs[name])
+    differs = _require_same_values(fitted, challenge, records, own[valued], theirs.to_numpy(), slack, kind)
     own, converted, slack = own[~differs], converted[~differs], slack[~differs]
     for name, allowed in zip(valued, _COARSER * slack.T, strict=True):
         ours = own[name].to_numpy()
@@ -125,9 +128,10 @@ def _moved(ours: Any, theirs: Any) -> float:
 def _moved_if_risks(risks: Any, order: Any, is_settled: bool) -> float:
     """Leaves aside the order among sure risks, where that is harmless."""
     risks, order = risks.astype(float), order.astype(float)
+    ranked_there = np.mean((risks * (1 - risks) > 0) & (risks * (1 - risks) < _SURE))
     for end, sure in (0, risks < _SURE), (1, risks > 1 - _SURE):
         # A model that ranks most records down there may know its sample by heart, so the labels show nothing.
-        if is_settled and sure.any() and np.mean(sure & (risks != end)) <= 0.5:
+        if is_settled and sure.any() and ranked_there <= 0.5:
             risks[sure], order[sure] = end, np.median(order[sure])
     # The library's own arithmetic has rounded these risks, and an integer model still ranks them by their margins.
     rounded = (risks == 0) | (risks > 1 - _SURE)

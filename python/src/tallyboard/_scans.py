@@ -2,7 +2,8 @@
 
 import itertools
 from collections.abc import Sequence
-from dataclasses import KW_ONLY, dataclass
+from contextlib import suppress
+from dataclasses import KW_ONLY, dataclass, replace
 from fractions import Fraction
 from typing import Any
 
@@ -104,8 +105,19 @@ def _turned(mask: Values, affine: Values, onto: Values, its_affine: Values) -> V
     raise SetupError("its voxels are not where its input's are; resample it onto that")
 
 
+def _turned_like(first: Scan, item: Scan) -> Scan:
+    """Turns an item that has the first's voxels in another order. A view that lies elsewhere stays as it is."""
+    if first.affine is not None and item.affine is not None:
+        with suppress(SetupError):
+            values = _turned(item.values, item.affine, first.values, first.affine)
+            if values.shape == first.values.shape and not first.items:
+                return replace(first, values=values)
+    return item
+
+
 def stacked(items: Sequence[Scan]) -> Scan:
     """Returns the items along a new first side. It has a place if they share one, or are the slices of a volume."""
+    items = [_turned_like(items[0], item) for item in items]
     first, arrays = items[0], [item.values for item in items]
     if all(map(channels, items)) and len({array.shape[-2:] for array in arrays}) == 1:
         arrays = list(np.broadcast_arrays(*arrays))  # grey is repeated beside colour

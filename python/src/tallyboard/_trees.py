@@ -70,6 +70,14 @@ def keep_ties(model: onnx.ModelProto) -> None:
             attributes["class_weights"].floats[:] = np.floor(weights / _GRID) * _GRID
 
 
+def keep_ties_of_labels(model: onnx.ModelProto) -> None:
+    """Does the same for a forest of several labels, which is converted as a regressor."""
+    for attribute in (a for node in model.graph.node for a in node.attribute if a.name == "target_weights"):
+        weights = np.array(attribute.floats)
+        if weights.any() and np.mean(weights[weights != 0] == weights.max()) > 0.5:
+            attribute.floats[:] = np.floor(weights / _GRID) * _GRID
+
+
 class _Column(NamedTuple):
     """A tensor's column that holds a feature times a slope, plus an offset."""
 

@@ -1,6 +1,6 @@
-# Faults that are known from reading, and not yet reproduced
+# Faults that have no marked test yet
 
-A review of `3cb015e8` listed these from the code, the documents and this journal. Each must be reproduced or refuted. Until then it has no marked test, and the older file of the same id may still say "fixed".
+A review of `3cb015e8` listed most of these from the code, the documents and this journal, and the rest are what a fix has left. Each must be reproduced or refuted. Until then it has no marked test, and the older file of the same id may still say "fixed".
 
 | id | what may go wrong | promises |
 | --- | --- | --- |
@@ -12,8 +12,10 @@ A review of `3cb015e8` listed these from the code, the documents and this journa
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
+| K5 | What is left of it: only the team's program refuses a model that cannot see one input's padding, so a client of version 2 can still send one. | 700 |
+| F92, U1, W41 | Behind an imputer, a misspelt category only gets a warning. A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
 | | **Waits** | |
-| K15 | Disks that are lost in quick succession can stop the ledger until operators sign. `bench faults --derail` with seed 630471701 broke promise 7 before the window was shortened, and has not been run since. | 7, 19 |
+| K15 | Disks that are lost in quick succession can stop the ledger until operators sign. This one has been seen: on nine quiet cores, `bench faults --derail` with seed 693371810 saves nothing for 41 s. Seed 630471701 now holds. Each ran once. | 7, 19 |
 | K14 | What is left of it: after all members move at once, a hospital that is wiped before its next report still retires its challenges, and teams are not told of a retirement. | 7, 20 |
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
 | S16 | A few teams' large circuits can hold others up. | 39, 101 |
@@ -43,6 +45,7 @@ An independent reading found these. Each should be made as strict as it was, or 
 
 - Intervals of R² are about five times as wide as in version 2, and those of the C-index 2.7 times. The first ignores `resolution`, so sound older scores probably get errata.
 - A plan's `--nothing-lost` may ignore members' witnesses, and a rollback across a large growth may silence members while `recover` finds nothing to do.
+- `patients.convert` drops an empty item from a stack without a word. GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.
 - A member that has left, and restarts, may stop before the others release it.
 - Newcomers' denials may count towards a quorum that lacks a blob.

@@ -1,6 +1,6 @@
 # K15: a member stays exposed to further lost disks for longer than it must
 
-**Status:** fixed in part. The window is shorter, and the seeds that showed it have not been run since.
+**Status:** fixed in part. The window is shorter, but `bench faults --derail --seed 693371810` still breaks promise 7.
 
 **Found by:** drawn fault workloads.
 

@@ -17,3 +17,6 @@ The fix of [F262](F262-a-comparison-is-sure-of-the-wrong-model.md) goes by a rar
 
 ## Tests
 `score.TestADifferenceInErrorsCoversIfRareRecordsMakeIt`, which is expected to fail.
+
+## On real nodes
+An independent test found the same, as F283: 26 of 32 intervals covered, and five were sure of the wrong model.

@@ -194,3 +194,17 @@ def test_a_palette_that_would_invert_a_mask_is_refused() -> None:
     assert answer("check", "set") is None
     with pytest.raises(tallyboard.SetupError, match="no palette"):
         patients.convert("set/labels.csv", "out", ["x"], {"y": "x"})
+
+
+@pytest.mark.xfail(reason="F280")
+def test_masks_whose_palettes_give_one_index_other_colours_are_refused() -> None:
+    challenge(
+        'inputs = [{ name = "x", shape = [3, 4] }]\n'
+        'targets = [{ label = "y", mask = { input = "x", axes = 2, labels = [0, 1, 2] } }]',
+        "m (float[1, 3, 4] x) => (uint8[1, 3, 4] y) { y = Cast<to = 2>(x) }",
+    )
+    paletted(np.array([0, 0, 0, 255, 0, 0, 0, 255, 0]), INDICES % 3).save("set/y.png")
+    paletted(np.array([0, 0, 0, 0, 255, 0, 255, 0, 0]), INDICES % 3).save("set/z.png")
+    Path("set/other.png").write_bytes(Path("set/L.png").read_bytes())
+    Path("set/labels.csv").write_text("x,y\nL.png,y.png\nother.png,z.png\n")
+    assert answer("check", "set") is None

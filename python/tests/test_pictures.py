@@ -201,10 +201,11 @@ def test_masks_whose_palettes_give_one_index_other_colours_are_refused() -> None
     challenge(
         'inputs = [{ name = "x", shape = [3, 4] }]\n'
         'targets = [{ label = "y", mask = { input = "x", axes = 2, labels = [0, 1, 2] } }]',
-        "m (float[1, 3, 4] x) => (uint8[1, 3, 4] y) { y = Cast<to = 2>(x) }",
+        "m (float[1, 3, 4] x) => (int32[1, 3, 4] y) { y = Cast<to = 6>(x) }",
     )
     paletted(np.array([0, 0, 0, 255, 0, 0, 0, 255, 0]), INDICES % 3).save("set/y.png")
     paletted(np.array([0, 0, 0, 0, 255, 0, 255, 0, 0]), INDICES % 3).save("set/z.png")
-    Path("set/other.png").write_bytes(Path("set/L.png").read_bytes())
-    Path("set/labels.csv").write_text("x,y\nL.png,y.png\nother.png,z.png\n")
+    np.save("set/y.npy", INDICES % 3)
+    np.save("set/z.npy", (3 - INDICES) % 3)
+    Path("set/labels.csv").write_text("x,y\ny.npy,y.png\nz.npy,z.png\n")
     assert answer("check", "set") is None

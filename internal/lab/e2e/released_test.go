@@ -42,6 +42,7 @@ func TestVersion2UpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	s.asOriginals()
 	c := lt.Must(local.Load(filepath.Join(s.dir, "consortium"), old))
 	defer c.Close()
+	lt.Must(c.ServePages()) // other tests have the same stored addresses, so they must be claimed
 	nodes := slices.Concat(c.Members[:2], c.Hospitals[3:], c.Members[2:], c.Hospitals[:3])
 	for _, n := range nodes {
 		ok(t, n.Start())

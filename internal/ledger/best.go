@@ -178,6 +178,8 @@ func (s *step) reviewDropout(t *wire.Tally) {
 		return
 	}
 	standing, scores := standings.edit(s.View, t.Panel), s.talliesOf(tallies.must(s.View, numberID(best.Tally)))
+	isRevoked := parties.must(s.View, bytesID(teams.must(s.View, t.Team).Card.Key)).Revoked
+	s.reviewBehind(t, standing, isRevoked)
 	standing.Dropouts = slices.DeleteFunc(standing.Dropouts, func(d *wire.Dropout) bool { return d.Team == t.Team })
 	isOverIt := func(score *wire.Tally) bool {
 		return score.Seal != nil && slices.Equal(score.Seal.Cohort, standing.Cohort)
@@ -185,7 +187,7 @@ func (s *step) reviewDropout(t *wire.Tally) {
 	if bestOver(cohortBests.get(s.View, pairID(t.Panel, t.Team)), standing.Cohort) != nil || slices.ContainsFunc(scores, isOverIt) {
 		return
 	}
-	if parties.must(s.View, bytesID(teams.must(s.View, t.Team).Card.Key)).Revoked || slices.ContainsFunc(scores, wasSetAside) {
+	if isRevoked || slices.ContainsFunc(scores, wasSetAside) {
 		standing.Dropouts = append(standing.Dropouts, &wire.Dropout{Team: t.Team, Proved: best.Proved})
 	}
 }

@@ -3,12 +3,12 @@ package ledger_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -148,9 +148,7 @@ func TestATeamsBestFromBeforeTheSwitchStaysItsBest(t *testing.T) {
 		r.comeBack()
 		r.SwitchRules(3)
 		r.submit("ada", 5)
-		r.StateMerits(func(t *wire.Tally) int64 {
-			return board.Merit(r.scores[slices.IndexFunc(r.scores, func(s *score.Score) bool { return s.Tally == t.Number })], "accuracy")
-		})
+		r.stateMerits()
 		r.revoke(10)
 		r.submit("eve", 1)
 		if group, by := r.first(); by["ada"] != strong || len(by) != 3 {
@@ -186,9 +184,6 @@ func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 }
 
 func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *testing.T) {
-	if bugtest.StillOpen(t, "F100") {
-		return
-	}
 	for name, change := range map[string]func(*race){
 		"one is switched off for good": func(r *race) { r.rest(6 * time.Minute) },
 		"five join": func(r *race) {
@@ -212,6 +207,71 @@ func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *tes
 			t.Errorf("%s: the first group has %v, over %v", name, by, group.Hospitals)
 		}
 	}
+}
+
+// F100
+func TestAResultMovesOnlyForHospitalsThatItLacks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	changes := map[string]func(*race){
+		"one is revoked": func(r *race) { r.revoke(0); r.away = append(r.away, 0) },
+		"five join":      (*race).addFiveLatecomers,
+	}
+	for name, change := range changes {
+		for _, closedUnder := range []uint32{2, 3} {
+			for _, oneIsGone := range []bool{false, true} {
+				r := newRaceOn(lt.NewUnder(closedUnder, 4), make([]uint64, 10))
+				if oneIsGone {
+					r.away = []uint32{9}
+				}
+				want := map[string]uint64{"ada": r.submit("ada", 30), "bob": r.submit("bob", 20)}
+				r.submit("ada", 10)
+				r.rest(6 * time.Hour)
+				if closedUnder == 2 {
+					r.SwitchRules(3)
+					r.stateMerits()
+				}
+				result, _ := r.first()
+				change(r)
+				r.rest(6 * time.Minute)
+				if group, by := r.first(); !slices.Equal(group.Hospitals, result.Hospitals) || !maps.Equal(by, want) {
+					t.Errorf("%s after a close under version %d: the result over %v gave way to %v, over %v", name, closedUnder, result.Hospitals, by, group.Hospitals)
+				}
+				if !oneIsGone {
+					continue
+				}
+				r.Accept(r.Working("h9"))
+				r.away = r.away[1:]
+				r.rest(time.Second)
+				group, by := r.first()
+				if isWider := name == "five join"; !maps.Equal(by, want) || isWider == slices.Equal(group.Hospitals, result.Hospitals) {
+					t.Errorf("%s after a close under version %d, and one returns: the result over %v is now %v, over %v", name, closedUnder, result.Hospitals, by, group.Hospitals)
+				}
+			}
+		}
+	}
+}
+
+func TestASubmissionThatIsScoredLongAfterTheCloseStillCounts(t *testing.T) {
+	r := newRace(make([]uint64, 10))
+	r.submit("ada", 10)
+	middling := r.submit("bob", 20)
+	strong := r.save("ada")
+	r.skill[strong] = 30
+	r.BlockAt(r.At.TimeMs+(6*time.Hour).Milliseconds(), r.NextProposer())
+	r.revoke(9)
+	r.away = []uint32{9}
+	r.rest(time.Minute)
+	if group, by := r.first(); by["ada"] != strong || by["bob"] != middling {
+		t.Errorf("the first group has %v, over %v", by, group.Hospitals)
+	}
+}
+
+func (r *race) stateMerits() {
+	r.StateMerits(func(t *wire.Tally) int64 {
+		return board.Merit(r.scores[slices.IndexFunc(r.scores, func(s *score.Score) bool { return s.Tally == t.Number })], "accuracy")
+	})
 }
 
 func (r *race) addFiveLatecomers() {

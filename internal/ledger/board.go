@@ -58,6 +58,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Seats:       t.GetSeal().GetSeats(),
 		WithoutCoin: t.GetSeal().GetWithoutCoin(),
 		Dropouts:    t.GetSeal().GetDropouts(),
+		AfterResult: t.GetSeal().GetAfterResult(),
 
 		NoiseWidth: t.NoiseWidth,
 		Spent:      t.GetSeal().GetSpent(),

@@ -14,7 +14,7 @@ That fix stopped the teams' bests from following a closed board, and still widen
 It is undone. Every team's best goes first to each new standing cohort, closed or not.
 
 ## Cost
-F100 is open again.
+F100 needed another fix.
 
 ## Tests
 `ledger.TestAReturnAfterTheCloseRanksEachTeamByItsBest`.

@@ -184,5 +184,6 @@ func rowOf(t *wire.Tally) *wire.Row {
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: dated.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
 		Bins: submission.Bins, Sampling: cmp.Or(t.Seal.GetSampling(), t.Sampling), Seats: t.Seal.GetSeats(), WithoutCoin: t.Seal.GetWithoutCoin(),
 		NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin, Figures: t.Figures, Dropouts: t.Seal.GetDropouts(),
+		AfterResult: t.Seal.GetAfterResult(),
 	}
 }

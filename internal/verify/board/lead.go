@@ -21,10 +21,25 @@ const enoughTeamsPercent = 95
 // leader returns a score of the group that goes first. It is nil for a board that has only version 1's scores, which keeps its order, widest first.
 // Pairs have no say in it.
 func leader(spec *wire.ChallengeSpec, scores []*score.Score) *score.Score {
+	scores = untilResult(scores)
 	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 && !s.IsPair() }) {
 		return nil
 	}
 	return leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
+}
+
+// untilResult leaves out the scores that were sealed after a closed challenge had its result, unless that has been opened again since.
+func untilResult(scores []*score.Score) []*score.Score {
+	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.AfterResult }) {
+		return scores
+	}
+	var lastOpen time.Time
+	for _, s := range scores {
+		if !s.AfterResult && s.Published.After(lastOpen) {
+			lastOpen = s.Published
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(scores), func(s *score.Score) bool { return s.AfterResult && !s.Published.Before(lastOpen) })
 }
 
 // arrange ranks scores in their groups, without those that are replaced.

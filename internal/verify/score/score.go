@@ -51,6 +51,8 @@ type Score struct {
 	Rescores uint64 `json:"rescores,omitempty"`
 	// Dropouts is how many of its board's teams, as of its seal, will never have a score in its group, as when their keys are revoked.
 	Dropouts uint32 `json:"-"`
+	// AfterResult means that its challenge had closed, with every team ranked, before its seal.
+	AfterResult bool `json:"-"`
 
 	// Classes are set if the only target is a class.
 	Classes []string `json:"classes,omitempty"`
@@ -134,6 +136,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Classes:    target.OnlyClasses(spec.Targets),
 		Privacy:    PrivacyOf(spec, row),
 
+		AfterResult:    row.AfterResult,
 		FiguresVersion: max(row.Figures, 1),
 	}
 	for _, seat := range row.Cohort {

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A closed challenge has its result once every team's best has a score over the standing cohort. Second scores still follow a hospital
+// that leaves or joins later, but their seals say that they came after the result, and a board then keeps its first group.
+//
+// Two things open a result again, since a fault would otherwise decide the winner: the return of hospitals that it lacks,
+// and the first score of a submission that was saved in time.
+
+// reviewResult is for a standing cohort that is about to become next. It also holds a result while an open challenge has no cohort,
+// since that may close so.
+func (s *step) reviewResult(name string, standing *wire.StandingCohort, next []uint32) {
+	if !s.Since(3) {
+		return
+	}
+	if standing.Result == nil && s.ranksEveryTeam(name, standing) {
+		standing.Result = standing.Cohort
+	}
+	panel := panels.must(s.View, name)
+	isReturn := recordsOf(panel, next) > recordsOf(panel, standing.Result) &&
+		slices.ContainsFunc(next, func(seat uint32) bool { return has(standing.LeftOut, seat) })
+	if standing.Result == nil || isReturn || (next != nil && !challenges.must(s.View, panel.Challenge).Closed) {
+		openResult(panel, standing, next)
+	}
+}
+
+// ranksEveryTeam reports whether no score is still to come that would put a team's best over the standing cohort.
+func (s *step) ranksEveryTeam(name string, standing *wire.StandingCohort) bool {
+	return standing.Unswept == 0 && len(standing.Behind) == 0 && oldScores.get(s.View, only) == nil &&
+		!slices.ContainsFunc(s.agenda.Decrypting, func(number uint64) bool {
+			t := tallies.must(s.View, numberID(number))
+			return t.Panel == name && !IsPair(t) && !slices.Equal(t.Seal.Cohort, standing.Cohort)
+		})
+}
+
+// openResult has a board follow its standing cohort, which is this one.
+func openResult(panel *wire.Panel, standing *wire.StandingCohort, cohort []uint32) {
+	standing.Result = nil
+	standing.LeftOut = slices.DeleteFunc(unrevoked(panel, celled(panel)), func(seat uint32) bool { return has(cohort, seat) })
+}
+
+// openResults runs at the switch to version 3.
+func (s *step) openResults() {
+	for _, name := range directories.get(s.View, only).GetChallenges() {
+		if standing := standings.get(s.View, TestPanel(name)); standing != nil {
+			openResult(panels.must(s.View, TestPanel(name)), standing, standing.Cohort)
+		}
+	}
+}
+
+// sealsAfterResult is for a tally that is about to be sealed, and reports whether its challenge's result stands without it.
+func (s *step) sealsAfterResult(t *wire.Tally) bool {
+	if !s.Since(3) || t.Job != nil || !challenges.must(s.View, ChallengeOf(t.Panel)).Closed {
+		return false
+	}
+	s.reviewStanding(t.Panel) // this may be the first seal over a new one
+	standing := standings.must(s.View, t.Panel)
+	if IsFirstScore(t) && !IsPair(t) {
+		openResult(panels.must(s.View, t.Panel), standing, standing.Cohort)
+	}
+	return standing.Result != nil
+}
+
+// reviewBehind notes whether a tally's team waits for a score over the standing cohort that could be its best.
+func (s *step) reviewBehind(t *wire.Tally, standing *wire.StandingCohort, isRevoked bool) {
+	waits := func(number uint64) bool { return s.wants(tallies.must(s.View, numberID(number)), standing.Cohort) }
+	if !isRevoked && slices.ContainsFunc(s.followers(t), waits) {
+		add(&standing.Behind, t.Team)
+	} else {
+		remove(&standing.Behind, t.Team)
+	}
+}

@@ -1,6 +1,6 @@
 # W480: bins go to the gap between a feature's two clusters
 
-**Status:** open. With noise, a model's few bins can lower its average precision by 0.04 or more, and the score has no enclosure to say so.
+**Status:** fixed. Every score of version 3 encloses the average precision that its model has without bins. Few bins still lower the figure, which no choice of them can prevent.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -12,14 +12,17 @@ Of 315 fitted models on such features, 81 missed with exact counts, on samples o
 ## Cause
 Made-up records mix two of the sample's and are stretched, so they fill the gap and pass both ends. Few bins are left for the narrow ranges of risk that real records have.
 
+With noise, any model's few bins lower its average precision, and the score had no enclosure to say so.
+
 ## Fix
-None.
+From version 3 on, average precision has an enclosure with noise too. The highest bins, which noise hides, count as one whose records may be in any order. Each end then moves out by three deviations of its own noise.
+The low end also allows for negative records that noise hid at the top, where it falls too steeply for its slopes to show.
 
 ## Tests
-`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` is marked as expected to fail.
+`score.TestAScoreWithNoiseSaysWhatItsBinsCostInAveragePrecision`, and `metrics.TestWithNoiseAveragePrecisionIsEnclosedInAnyOrderWithinTheBins`, in which over 99% of the enclosures that are shown hold the worst and the best order.
 
 ## Cost
-None.
+The enclosure is wide. With 400σ positive records, noise adds from 0.01 to 0.14 to the width that exact counts would give.
 
 ## What was tried and failed
 A feature with a wide gap amid its values was left as the sample has it. On 143 such models the misses fell from 36 to 8 with exact counts, and from 58 to 17 in the bins for noise.
@@ -54,14 +57,11 @@ It found needless losses in subgroups and small tables of a rare outcome. In 130
 So it no longer applies to those, which are given as before. In the 1,485 other tables it left out six right average precisions, and no AUROC.
 In 64 bins of equal width, it left out the AUROCs of four of seven models with normal scores. Two of them were 0.005 and 0.027 off, and two were within the limit, at 0.0012 and 0.0017.
 
-## Attempts to break the fix
-There is no fix.
-
 ## How it was closed
 What was left after the above: If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal.
 It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).
 
-## Why it is open again
+## Why it was opened again
 The figure is exactly that of the model in its bins, but is below that of the team's own model for nearly every model. Most of that is not lost order. scikit-learn gives all the tied records of a bin the precision at its end,
 where version 1 interpolated. These are for a logistic model on 50,000 made-up records, with 2% positives:
 
@@ -72,4 +72,14 @@ where version 1 interpolated. These are for a logistic model on 50,000 made-up r
 | 16 | 0.279 | 0.270 | 0.239 |
 
 With commoner outcomes, 128 bins cost 0.004 too, and a random order nothing. AUROC moved by at most 0.002. Interpolating would break the promise that each figure is scikit-learn's on the step model.
-With exact counts the enclosure shows the gap. `score.TestAScoreWithNoiseSaysWhatItsBinsCostInAveragePrecision` shows that with noise nothing does, and is marked as expected to fail.
+
+## Why other bins are no cure
+The best cuts for average precision were found by dynamic programming, on six calibrated logistic models whose whole population is known. This is what 16 bins cost three of them, with the cost in AUROC in brackets:
+
+| positive records, and average precision | the client's cuts | its cuts for exact counts, which follow recall | the best cuts |
+| --- | --- | --- | --- |
+| 2%, 0.29 | 0.046 (0.0015) | 0.028 (0.0057) | 0.023 |
+| 2%, 0.59 | 0.070 (0.0013) | 0.042 (0.0021) | 0.029 |
+| 17%, 0.52 | 0.028 (0.0018) | 0.030 (0.0065) | 0.022 |
+
+So the best cuts leave two fifths of the loss or more, and moving towards them costs AUROC. The client's cuts were kept.

@@ -199,3 +199,33 @@ func TestACountedErrorIsEnclosedThoughRecordsLieBetweenItsSteps(t *testing.T) {
 		requireEnclosed(t, fmt.Sprint(c), m, map[string]float64{"mae": math.Abs(miss), "rmse": math.Abs(miss), "mean_error": miss})
 	}
 }
+
+// W480: some order within the bins reaches each end of the exact enclosure, so that with noise must hold both.
+func TestWithNoiseAveragePrecisionIsEnclosedInAnyOrderWithinTheBins(t *testing.T) {
+	r, all := rand.New(rand.NewPCG(4, 8)), 0.0
+	for _, prevalence := range []float64{0.7, 0.2, 0.02} {
+		for _, skill := range []float64{0.1, 1.2, 3, 6} {
+			labels, risks := patients(prevalence, skill).risks(r, 20_000)
+			for _, bins := range []int{8, 32} {
+				c := countRisks(labels, risks, risks[:1000], bins, true)
+				exact := must(c.Metrics()).Enclosures["average_precision"]
+				for _, clarity := range []float64{30, 60, 120, 400, 4000} {
+					var shown, missed, width float64
+					for range 100 {
+						m := must(withNoise(r, c, max(prevalence*20_000/clarity, 1)).Metrics())
+						if ends := m.Enclosures["average_precision"]; m.AveragePrecision != nil {
+							shown, missed, width = shown+1, missed+one(ends.holding(exact) != ends), width+ends[1]-ends[0]
+						}
+					}
+					all += shown
+					if missed > max(0.05*shown, 1) || (prevalence > 0.1 && clarity == 4000 && width/shown > exact[1]-exact[0]+0.02) {
+						t.Errorf("prevalence %g, skill %g, %d bins, %g sigmas: %g of %g enclosures miss %.3f, and are %.3f wide", prevalence, skill, bins, clarity, missed, shown, exact, width/shown)
+					}
+				}
+			}
+		}
+	}
+	if all < 6000 {
+		t.Errorf("only %g scores have an average precision", all)
+	}
+}

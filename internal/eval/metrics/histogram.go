@@ -12,7 +12,10 @@ import (
 // columns are bins of rising risk.
 
 // averagePrecision is the mean, over positive records, of the precision among those at their risk or higher.
-func averagePrecision(t *table) (float64, slope) {
+func averagePrecision(t *table) (float64, slope) { return t.meanPrecision(tiedPrecisions) }
+
+// meanPrecision takes the order of the records within each bin that has room for two risks.
+func (t *table) meanPrecision(inOrder func(found, flagged, positives, records float64) precisionSum) (float64, slope) {
 	top := topBin(t)
 	sums := make([]precisionSum, top+1)
 	var value, found, flagged float64
@@ -21,7 +24,11 @@ func averagePrecision(t *table) (float64, slope) {
 		if bin == top {
 			positives, records = total(t.cells[1][top:]), total(t.columns[top:])
 		}
-		sums[bin] = tiedPrecisions(found, flagged, positives, records)
+		if isPooled := bin == top && top < len(t.columns)-1; isPooled || !t.isSingle(bin) {
+			sums[bin] = inOrder(found, flagged, positives, records)
+		} else {
+			sums[bin] = tiedPrecisions(found, flagged, positives, records)
+		}
 		value, found, flagged = value+sums[bin].value, found+positives, flagged+records
 	}
 	value /= t.inRow(1)
@@ -73,10 +80,10 @@ func tiedPrecisions(found, flagged, positives, records float64) precisionSum {
 	return precisionSum{value, positives / all, -value / all, (found + float64(2*positives)) / all, -value / all}
 }
 
-// enclosePrecision puts a bin's positive records last and apart, and then first and tied. With noise, a bound that holds is too wide to be of use.
+// enclosePrecision puts a bin's positive records last and apart, and then first and tied.
 func enclosePrecision(t *table) (Interval, bool) {
 	if t.noise.variance > 0 {
-		return Interval{}, false
+		return encloseNoisyPrecision(t), !t.version2
 	}
 	var worst, best, found, flagged float64
 	for bin, records := range slices.Backward(t.columns) {
@@ -93,6 +100,40 @@ func enclosePrecision(t *table) (Interval, bool) {
 		found, flagged = found+positives, flagged+records
 	}
 	return Interval{worst / found, best / found}, true
+}
+
+// encloseNoisyPrecision takes the pooled bins as one, whose records may be in any order, and moves each end out by its own noise.
+func encloseNoisyPrecision(t *table) Interval {
+	// The low end falls most steeply with the first negative records, which noise can hide, so its slopes alone would be too sure.
+	unseen := float64(z * math.Sqrt(t.noise.variance*float64(len(t.columns)-topBin(t))))
+	worst, worstSlope := t.meanPrecision(func(found, flagged, positives, records float64) precisionSum {
+		return lastPrecisions(max(found, 0), max(flagged+records-found-positives, 0)+unseen, positives)
+	})
+	best, bestSlope := t.meanPrecision(firstPrecisions)
+	// The same counts decide whether the figure is shown, so the draws that are seen are not a fair sample.
+	const deviations = (z + farthest) / 2
+	return Interval{worst - float64(deviations*root(t.noiseVariance(worstSlope))), best + float64(deviations*root(t.noiseVariance(bestSlope)))}
+}
+
+// firstPrecisions ties a bin's positive records ahead of its negative ones.
+func firstPrecisions(found, flagged, positives, _ float64) precisionSum {
+	if min(flagged, flagged+positives) <= 0 {
+		return precisionSum{value: positives, byPositives: 1}
+	}
+	sum := tiedPrecisions(found, flagged, positives, positives)
+	sum.byPositives, sum.byRecords = sum.byPositives+sum.byRecords, 0
+	return sum
+}
+
+// lastPrecisions puts a bin's positive records behind so many negative ones, which must be more than none.
+// It takes the integral of their rising precision, which is never more than the sum, and needs no whole numbers.
+func lastPrecisions(found, negatives, positives float64) precisionSum {
+	ahead := found + negatives
+	all := ahead + max(positives, 0)
+	growth := binning.Log(all/ahead) + min(positives, 0)/ahead
+	byAhead := float64(negatives * (1/ahead - 1/all))
+	byNegatives := byAhead - growth
+	return precisionSum{positives - float64(negatives*growth), byAhead - byNegatives, byNegatives, 1 - negatives/all - byNegatives, byNegatives}
 }
 
 // harmonic returns the sum of 1/k over the whole numbers k above from and up to to. Past 64 it uses DeTemple's series, whose next term is under 10^-13.

@@ -1,22 +1,26 @@
-# F199: a difference in MAE is too sure if rare records make it
+# F199: a difference is too sure if rare records make it
 
-**Status:** open
+**Status:** fixed
 
-**Found by:** a search for the mistake of F262 elsewhere.
+**Found by:** a search for the mistake of F262 elsewhere, and on real nodes by an independent test, as F283.
 
-If two models differ hugely on records so rare that a test set may have none, the interval of their difference in MAE is too narrow, and can favour the wrong one.
+**Upgrade:** In version 3, a comparison's intervals of losses, errors, masks and AUROC are wider on few records. An older comparison has an erratum where its interval would now reach half as far again.
 
 ## How it showed
-One record in 400 is 60 higher, which only the first model knows. On 300 records, 70 of 150 intervals missed. Masks and a loss over several classes have the same formula, and were not tried.
+One record in 400 is 60 higher, which only the first model knows. On 300 records, 70 of 150 intervals of the difference in MAE missed. On real nodes 26 of 32 covered, and five were sure of the wrong model.
+With two models that differ on one record in 300, 31 of 150 intervals missed for the Brier score of a common outcome, 37 for AUROC, 57 for each figure of a mask, and 64 for a log loss.
 
 ## Cause
-A paired t-test sees only the differences in the set.
+A paired t-test and DeLong's see only the differences in the set. [F262](F262-a-comparison-is-sure-of-the-wrong-model.md) allowed for unseen ones only where a class was rare.
 
-## Why it is open
-The fix of [F262](F262-a-comparison-is-sure-of-the-wrong-model.md) goes by a rare class and by the bins, and these tables have neither. Padding by the whole range would add about 0.8 to each side of such an interval on 300 records from 0 to 90, however alike the models are.
+## Fix
+Every variance allows for two more records with the greatest possible difference, as those of accuracy and cost already did. That replaces the rules for a rare class and for AUROC on a handful of records.
+
+## Cost
+On n records, an interval reaches at least 2.77/n of the figure's range to each side: 0.8 on 300 records from 0 to 90, and 0.028 of AUROC with 100 positive records.
+Little less would do. Records with a share of 2.66/n are missing from 7% of all sets, which then look the same as if there were none, so an interval that covers 93% of the time must reach that far.
+A log loss over several classes has the range of its `clip`, which with exact counts is 34.5 by default, though its bins may allow less.
 
 ## Tests
-`score.TestADifferenceInErrorsCoversIfRareRecordsMakeIt`, which is expected to fail.
-
-## On real nodes
-An independent test found the same, as F283: 26 of 32 intervals covered, and five were sure of the wrong model.
+`score.TestADifferenceInErrorsCoversIfRareRecordsMakeIt`, `score.TestEveryDifferenceCoversIfTheModelsSeldomDiffer` and `score.TestAnOlderComparisonSaysIfItsIntervalIsTooNarrow`.
+The Python tests and the outside check work out the new intervals from the records, with the same tolerances.

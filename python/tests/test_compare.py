@@ -103,8 +103,11 @@ def test_a_comparison_is_paid_for_from_the_budget(tmp_path: Path) -> None:
     assert np.abs(score.comparison.difference - want).max() < 0.012
 
 
-def paired(first: Any, second: Any) -> Any:
-    return [np.mean(first - second), *stats.ttest_rel(first, second).confidence_interval()]
+def paired(first: Any, second: Any, greatest: Any) -> Any:
+    """A paired t-test whose variance allows for two more records with the greatest difference."""
+    gaps, n = first - second, len(first)
+    error = np.sqrt(stats.sem(gaps) ** 2 + 2 * np.square(greatest) / (n * (n - 1)))
+    return [gaps.mean(0), *stats.t.interval(0.95, n - 1, gaps.mean(0), error)]
 
 
 @pytest.mark.parametrize("inference", ["required", "off"])
@@ -120,10 +123,12 @@ def test_the_intervals_are_those_of_a_paired_t_test_and_of_delong(tmp_path: Path
         for model, bins in zip(models, [score.raw["bins"], score.raw["second_bins"]], strict=True)
     )
     wins = np.subtract(*(np.sign(risks[y == 1, None] - risks[y == 0]) / 2 for risks in (a, b)))
-    reach = 1.96 * np.hypot(stats.sem(wins.mean(0)), stats.sem(wins.mean(1)))
+    reach = 1.96 * np.sqrt(sum(stats.sem(wins.mean(axis)) ** 2 + 2 / wins.shape[axis] ** 2 for axis in (0, 1)))
+    values = np.array(score.raw["bins"]["risks"] + score.raw["second_bins"]["risks"])
+    worst = max(values.max(), 1 - values.min())
     for name, want in {
-        "brier": paired((a - y) ** 2, (b - y) ** 2),
-        "log_loss": paired(-np.log(abs(1 - y - a)), -np.log(abs(1 - y - b))),
+        "brier": paired((a - y) ** 2, (b - y) ** 2, worst**2),
+        "log_loss": paired(-np.log(abs(1 - y - a)), -np.log(abs(1 - y - b)), -np.log(1 - worst)),
         "auroc": wins.mean() + np.array([0, -reach, reach]),
     }.items():
         assert score.comparison.loc[name].to_numpy()[2:] == pytest.approx(want, abs=1e-4)
@@ -136,12 +141,13 @@ def test_a_loss_over_classes_and_a_numbers_error(tmp_path: Path, kind: str, nois
     x, y = records.drop(columns="label"), records.label.to_numpy()
     if kind == "classes":
         target = 'bins = 32, classes = ["0", "1", "2"], loss = { rule = "log_loss", clip = 0.01, parts = 19 }'
-        name = "log_loss"
+        name, greatest = "log_loss", np.log(100)
         models = [LogisticRegression(max_iter=1000), RandomForestClassifier(9, max_depth=3, random_state=0)]
         losses = [-np.log(np.choose(y, m.fit(x[:500], y[:500]).predict_proba(x).T).clip(0.01, 0.99)) for m in models]
     else:
         target, name = "min = -5, max = 25", "mae" if noise == '"off"' else "clipped_mae"
         records["label"] = y = (y + records.age.to_numpy() / 10).round(2)
+        greatest = 30 if noise == '"off"' else 5 * y[:2000].std()
         models = [LinearRegression(), DecisionTreeRegressor(max_depth=2)]
         losses = [abs(m.fit(x[:500], y[:500]).predict(x) - y) for m in models]
     records.head(2000).to_csv(tmp_path / "sample.csv", index=False)
@@ -156,7 +162,7 @@ def test_a_loss_over_classes_and_a_numbers_error(tmp_path: Path, kind: str, nois
     for result, among in zip([score, *score.subgroups.values()], [x.age > -99, x.age < 60, x.age >= 60], strict=True):
         assert result.comparison is not None
         got: Any = result.comparison.loc[name]
-        want, low, high = paired(losses[0][among], losses[1][among])
+        want, low, high = paired(losses[0][among], losses[1][among], greatest)
         assert abs(got.difference - want) < (0.003 if noise == '"off"' else 1.3 * (got.high - got.low))
         # Noise makes a subgroup's interval for the number about eight times as wide.
         assert 0.95 < (got.high - got.low) / (high - low) < (2 if noise == '"off"' else 10)

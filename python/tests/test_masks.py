@@ -13,11 +13,13 @@ import numpy as np
 import onnx
 import pandas as pd
 import pytest
-from scipy import ndimage, stats
+from scipy import ndimage
 from sklearn.metrics import confusion_matrix
 
 import tallyboard
 from tallyboard import _program, patients
+
+from test_compare import paired
 
 TERMS = """
 name = "trial"
@@ -147,6 +149,6 @@ def test_two_models_masks_are_compared_patient_by_patient(tmp_path: Path, noise:
         subprocess.run([_program.find(), "audit", "--trust", tmp_path / about["trust"]], check=True)
     shown = [records, records.assign(scan=records.scan * 0.75)]
     a, b = (np.array([scores_of(patient, 1) for patient in table.itertuples()]) for table in shown)
-    want = np.array([a.mean(0), b.mean(0), (a - b).mean(0), *stats.ttest_rel(a, b).confidence_interval()])
+    want = np.array([a.mean(0), b.mean(0), *paired(a, b, [1, 1, 5])])
     got = score.comparisons["spot=1"].loc[["dice", "surface_dice", "hd95"]].to_numpy().T
     assert (np.abs(got - want) / [1, 1, 5]).max() < (2e-4 if noise == '"off"' else 0.05)

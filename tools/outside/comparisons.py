@@ -70,19 +70,20 @@ def bonett_and_price(right: np.ndarray) -> np.ndarray:
     return only_first - only_second + np.array([-1.96, 1.96]) * math.sqrt((only_first + only_second - (only_first - only_second) ** 2) / n)
 
 
-def due(clear: Clear, metric: str) -> tuple[np.ndarray, np.ndarray | None, float]:
+def due(clear: Clear, metric: str, version: int) -> tuple[np.ndarray, np.ndarray | None, float]:
     """Both models' figures, the interval of their difference if that is worked out here, and how far each may be off."""
+    unseen = 2 * (version >= 3 or metric == "cost")  # records with the greatest possible difference
     if metric in clear.losses:
         values, greatest = clear.losses[metric]
         gaps = values[0] - values[1]
         if metric.endswith("mae"):  # each gap is counted to within 2%
             return values.mean(1), None, 0.02 * np.abs(gaps).mean() + 1e-4
-        half = 1.96 * gaps.std(ddof=1) / math.sqrt(len(gaps))
+        half = 1.96 * math.sqrt((gaps.var(ddof=1) + unseen * greatest**2 / (len(gaps) - 1)) / len(gaps))
         return values.mean(1), gaps.mean() + np.array([-half, half]), 1e-6 + greatest * clear.doubtful / len(gaps)
     if metric == "auroc":
         wins = (1 + np.sign(clear.bins[:, clear.y == 1, None] - clear.bins[:, None, clear.y == 0])) / 2
         gaps = wins[0] - wins[1]
-        half = 1.96 * math.sqrt(sum(gaps.mean(axis).var(ddof=1) / gaps.shape[1 - axis] for axis in (0, 1)))
+        half = 1.96 * math.sqrt(sum(gaps.mean(axis).var(ddof=1) / gaps.shape[1 - axis] + unseen / gaps.shape[axis] ** 2 for axis in (0, 1)))
         return wins.mean((1, 2)), gaps.mean() + np.array([-half, half]), 1e-6 + clear.doubtful / min(gaps.shape)
     over = {"accuracy": [clear.y >= 0], "balanced_accuracy": [clear.y == c for c in set(clear.y)], "sensitivity": [clear.y == 1], "specificity": [clear.y == 0]}[metric]
     return np.mean([clear.right[:, some].mean(1) for some in over], 0), bonett_and_price(clear.right[:, over[0]]) if len(over) == 1 else None, 1e-9
@@ -96,7 +97,7 @@ def comparisons(h: History) -> Findings:
         metrics = {*clear.losses, *["accuracy", "balanced_accuracy"] * (clear.right is not None), *["auroc", "sensitivity", "specificity"] * (clear.bins is not None)}
         yield not exact or metrics == {shown["metric"] for shown in differences}, f"{table['name']} in tally {score['tally']} does not compare just {metrics}"
         for shown in differences:
-            ((first, second), interval, slack), (least, most) = due(clear, shown["metric"]), shown["interval"]
+            ((first, second), interval, slack), (least, most) = due(clear, shown["metric"], score["figures_version"]), shown["interval"]
             name = f"{table['name']} in tally {score['tally']} shows {shown}, and has {first}, {second} and {interval} in the clear"
             if not exact:
                 yield abs(shown["difference"] - (first - second)) <= 1.5 * (most - least) + slack, name

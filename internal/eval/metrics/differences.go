@@ -14,6 +14,10 @@ import (
 // pairedClarity is by how many deviations of their noise a figure's records must stand above none. Nearer to that, a ratio is far from normal.
 const pairedClarity = 10
 
+// unseenRecords is how many with the greatest possible difference are added to its variance, as Bonett and Price add them to that of two shares.
+// A few such records can make the whole difference, and a set that lacks them shows neither it nor its variance.
+const unseenRecords = 2
+
 // addClasses adds the figures of the agreements, if there are any. It takes the variance of the noise in each.
 func (p *PairedTable) addClasses(noise float64) {
 	if p.Agreement == nil {
@@ -92,8 +96,6 @@ type moments struct {
 	records, first, second, squares float64
 	// sigma is the standard deviation of the noise in each sum, and ofRecords that in their number.
 	sigma, ofRecords float64
-	// greatest is the most that one record can add to the squares. In an exact joint table, that is among those with some record's two answers, and any truth.
-	greatest float64
 }
 
 // exactMoments takes the loss at some place among a table's.
@@ -107,10 +109,6 @@ func exactMoments(t target.Table, c counts.Compared, place int, part counts.Part
 			a, b := c.In(row, column)
 			n := float64(count)
 			m.records, m.first, m.second, m.squares = m.records+n, m.first+float64(n*a), m.second+float64(n*b), m.squares+float64(n*square(a-b))
-			for truth := 0; count > 0 && truth < len(part.Histogram); truth++ {
-				a, b = c.In(truth, column)
-				m.greatest = max(m.greatest, square(a-b))
-			}
 		}
 	}
 	return m
@@ -120,7 +118,7 @@ func exactMoments(t target.Table, c counts.Compared, place int, part counts.Part
 func noisyMoments(sums []Sum, place int, steps float64, hospitals int) moments {
 	read := func(i int) float64 { return (float64(sums[3*place+i].Total) + float64(hospitals)/2) / steps }
 	number := sums[len(sums)-1]
-	return moments{float64(number.Total) / steps, read(0), read(1), read(2), number.Sigma / steps, number.Sigma / steps, 1}
+	return moments{float64(number.Total) / steps, read(0), read(1), read(2), number.Sigma / steps, number.Sigma / steps}
 }
 
 // outOf allows for a number of enrolled records that is public. Each that has withdrawn left a half in every sum.
@@ -146,11 +144,8 @@ func (p *PairedTable) addLoss(l counts.Layout, c counts.Compared, m moments) {
 	}
 	mean := (m.first - m.second) / n
 	spread := max(m.squares-float64(n*square(mean)), 0) + m.sigma // which noise may have hidden
-	if c.Figure == "cost" {
-		spread += 2 // as in [pairedShares], since the models may seldom disagree
-	} else if t.Kind == target.Joint && !p.version2 {
-		// A few records of a rare class can make the whole difference, and a set that lacks them shows neither it nor its variance.
-		spread += float64(2 * m.greatest * clip(2-slices.Min(p.truths().rows)/fewRecords, 0))
+	if c.Figure == "cost" || !p.version2 {
+		spread += unseenRecords
 	}
 	student := 1 + 1.21/(n-1) + 2/square(n-1) // its quantile over the normal one
 	e := &paired{
@@ -196,8 +191,8 @@ func pairedAUROC(joint [][]uint64, bins int, version2 bool) *paired {
 		for column, count := range cells {
 			variance += float64(count) * square(first[column/bins]-second[column%bins]-p.centre) / (n * (n - 1))
 		}
-		if !version2 { // a handful of records may well lack one on which the models differ
-			variance += 2 / (n * n * n)
+		if !version2 {
+			variance += unseenRecords / (n * n)
 		}
 	}
 	p.sampling = math.Sqrt(variance)

@@ -202,6 +202,9 @@ func TestACountedErrorIsEnclosedThoughRecordsLieBetweenItsSteps(t *testing.T) {
 
 // W480: some order within the bins reaches each end of the exact enclosure, so that with noise must hold both.
 func TestWithNoiseAveragePrecisionIsEnclosedInAnyOrderWithinTheBins(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a few seconds")
+	}
 	r, all := rand.New(rand.NewPCG(4, 8)), 0.0
 	for _, prevalence := range []float64{0.7, 0.2, 0.02} {
 		for _, skill := range []float64{0.1, 1.2, 3, 6} {

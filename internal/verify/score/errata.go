@@ -93,9 +93,9 @@ func (r *Result) correctBy(newest *Result) {
 	if r.Comparison == nil {
 		return
 	}
-	r.Errata = errataOfPair(newest.Comparison.Compared, newest.CouldMove)
+	r.Errata = errataOfPair(r.Comparison.Compared, newest.Comparison.Compared, newest.CouldMove)
 	for i, t := range newest.Comparison.Tables {
-		r.Comparison.Tables[i].Errata = errataOfPair(t.Compared, t.CouldMove)
+		r.Comparison.Tables[i].Errata = errataOfPair(r.Comparison.Tables[i].Compared, t.Compared, t.CouldMove)
 	}
 }
 
@@ -108,8 +108,7 @@ func errataOf(shown, newest *Counted) (errata metrics.Errata) {
 		if reason := newest.Metrics.LeftOut[m.Name]; reason != "" {
 			errata.Add(m.Name, "it would now be left out, because "+reason)
 		}
-		was, is := shown.Metrics.Intervals[m.Name], newest.Metrics.Intervals[m.Name]
-		if slack := (widerInterval - 1) * (was[1] - was[0]) / 2; is != (metrics.Interval{}) && (is[0] < was[0]-slack || is[1] > was[1]+slack) {
+		if is := newest.Metrics.Intervals[m.Name]; isTooNarrow(shown.Metrics.Intervals[m.Name], is) {
 			errata.Add(m.Name, fmt.Sprintf("its interval would now be %.4f to %.4f", is[0], is[1]))
 		}
 		if stated, isStated := shown.CouldMove[m.Name]; isStated && newest.CouldMove[m.Name] > greaterBound*stated {
@@ -119,9 +118,17 @@ func errataOf(shown, newest *Counted) (errata metrics.Errata) {
 	return errata
 }
 
-// errataOfPair needs only the newest reading, since earlier versions left out no model's figure, and gave no bound.
-func errataOfPair(newest metrics.Compared, couldMove map[string]float64) (errata metrics.Errata) {
-	for _, d := range newest.Differences {
+func isTooNarrow(shown, newest metrics.Interval) bool {
+	slack := (widerInterval - 1) * (shown[1] - shown[0]) / 2
+	return newest != (metrics.Interval{}) && (newest[0] < shown[0]-slack || newest[1] > shown[1]+slack)
+}
+
+// errataOfPair rests on this: earlier versions gave the same differences, but left out no model's figure, and gave no bound.
+func errataOfPair(shown, newest metrics.Compared, couldMove map[string]float64) (errata metrics.Errata) {
+	for i, d := range newest.Differences {
+		if isTooNarrow(shown.Differences[i].Interval, d.Interval) {
+			errata.Add(d.Metric, fmt.Sprintf("the difference's interval would now be %.4f to %.4f", d.Interval[0], d.Interval[1]))
+		}
 		if d.LeftOut != "" {
 			errata.Add(d.Metric, "each model's own figure would now be left out, because "+d.LeftOut)
 		}

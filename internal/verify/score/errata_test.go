@@ -55,3 +55,23 @@ func TestAnOlderScoreKeepsItsFiguresAndHasErrata(t *testing.T) {
 		}
 	}
 }
+
+// F199: two models that never differed on the test set had an interval of no width.
+func TestAnOlderComparisonSaysIfItsIntervalIsTooNarrow(t *testing.T) {
+	const records = 5000
+	for _, areAlike := range []bool{true, false} {
+		k, random := cohortKinds()[0], rand.New(rand.NewPCG(8, 8))
+		usual := k.draw
+		k.draw = func(r *rand.Rand) patient {
+			p := usual(r)
+			p.by[1] = p.by[int(oneIf(!areAlike))]
+			p.by[1].values = slices.Clone(p.by[1].values)
+			return p
+		}
+		p := populationOf(k, trialNoises[0], true, records)
+		old := p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(row *wire.Row) { row.Figures = 2 })
+		if strings.Contains(old.Errata["brier"], "interval would now be") != areAlike {
+			t.Errorf("alike: %t, and its errata are %v", areAlike, old.Errata)
+		}
+	}
+}

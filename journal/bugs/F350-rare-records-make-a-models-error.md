@@ -1,0 +1,19 @@
+# F350: one model's errors are too sure if rare records make them
+
+**Status:** open. If a model's errors are huge on records so rare that a test set may have none, its intervals of MAE, RMSE and mean error can be too narrow.
+
+**Found by:** a search for the mistake of [F199](F199-rare-records-make-a-difference-in-errors.md) elsewhere.
+
+## How it showed
+One record in 400 is 60 higher, which the model does not know. On 300 records, 20 of 60 intervals of its MAE missed, and as many of its RMSE.
+
+## Cause
+With exact counts, an interval allows for more errors like the largest that was seen, and not for the largest that is possible.
+
+## Why it is open
+No interval can both cover here, and cover about 95% of the time on ordinary errors, as promise 60 says. A set without such a record has the counts of one from patients who have none.
+So on n records and a scale of width W, every interval of a mean squared error would have to reach 2.66·W²/n higher. For an RMSE of 1 on a scale from 0 to 90, that is to 8.5 on 300 records, and to 1.8 on 10,000.
+A comparison pays the like, since it has no squared error and exists to say which model is better. To pay it in every score is a change of that promise.
+
+## Tests
+`score.TestOneModelsErrorsCoverIfRareRecordsMakeThem` is marked as expected to fail.

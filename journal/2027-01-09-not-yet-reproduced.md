@@ -39,11 +39,9 @@ An independent reading found these. Each should be made as strict as it was, or 
 
 - The outside check of promise 110, and the mixed simulation, allow a narrower second score for each of a team's earlier cohorts. The fix of G3 needs that, but the outside check does not ask that the model led its team there.
 - The outside check excuses a score with waived bins from two checks of figures, a noisy score from having its ranking figure, and a late enrolment's refusal from the closing time.
-- `metrics.TestCoverageOfTimesAndNumbers`, and the noisy half of `TestAPairedIntervalCoversTheTrueDifferenceInALoss`, test version 2's formulas. The test of version 3's sets no upper limit on coverage.
 
 ## Leads from independent tests
 
-- Intervals of R² are about five times as wide as in version 2, and those of the C-index 2.7 times. The first ignores `resolution`, so sound older scores probably get errata.
 - A plan's `--nothing-lost` may ignore members' witnesses, and a rollback across a large growth may silence members while `recover` finds nothing to do.
 - `patients.convert` drops an empty item from a stack without a word. GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.

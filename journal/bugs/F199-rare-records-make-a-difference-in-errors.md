@@ -15,6 +15,7 @@ A paired t-test and DeLong's see only the differences in the set. [F262](F262-a-
 
 ## Fix
 Every variance allows for two more records with the greatest possible difference, as those of accuracy and cost already did. That replaces the rules for a rare class and for AUROC on a handful of records.
+With noise, the allowance for squares that noise hid counts towards those two. Adding both covered 98.7% of the time in a study, which its test holds to be too wide.
 
 ## Cost
 On n records, an interval reaches at least 2.77/n of the figure's range to each side: 0.8 on 300 records from 0 to 90, and 0.028 of AUROC with 100 positive records.

@@ -13,5 +13,11 @@ The grid rounds the heaps outwards, which inflates the variance. Only a constant
 ## Fix
 A cap by what the bins explain was built, and undone because it cut true figures (F261).
 
+## Why it is open
+No formula of these counts can mend it. Take truths at 64, 90 and 116, with predictions that scatter about 90, and then truths at 62, 90 and 118, with predictions about 88, 90 and 92.
+In rows 3 wide, and bins that were fitted to a wider sample, every count is the same. The first model's true R² is −0.0003, and the second's 0.14. Whatever holds the first to 0, or leaves it out, does so to the second, which is F261 again.
+
+A cure takes exact sums of the truths and of their squares in each report, and so in the row proof and the proof of inference. That was not tried. The order of models is that of their RMSE meanwhile.
+
 ## Tests
-`score.TestAUselessModelThatIsNotQuiteConstantHasNoR2Above0` is marked.
+`score.TestAUselessModelThatIsNotQuiteConstantHasNoR2Above0` is marked. `score.TestAUselessModelCanHaveTheCountsOfAUsefulOne` shows the equal counts.

@@ -144,8 +144,10 @@ func (p *PairedTable) addLoss(l counts.Layout, c counts.Compared, m moments) {
 	}
 	mean := (m.first - m.second) / n
 	spread := max(m.squares-float64(n*square(mean)), 0) + m.sigma // which noise may have hidden
-	if c.Figure == "cost" || !p.version2 {
+	if c.Figure == "cost" {
 		spread += unseenRecords
+	} else if !p.version2 { // what was added for noise stands for such records too
+		spread += max(unseenRecords-m.sigma, 0)
 	}
 	student := 1 + 1.21/(n-1) + 2/square(n-1) // its quantile over the normal one
 	e := &paired{

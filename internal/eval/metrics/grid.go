@@ -29,9 +29,9 @@ func (c Counts) allowForGrid(m *Metrics) {
 	t := c.values()
 	var ofSquares Interval
 	if target.IsOnGrid(c.Target) {
-		m.shift(c.Figure("mae"), t.changeOffGrid(math.Abs, t.risk))
-		m.shift(c.Figure("mean_error"), t.changeOffGrid(signed, t.risk))
-		ofSquares = t.changeOffGrid(square, t.risk)
+		m.shift(c.Figure("mae"), t.changeOffGrid(t.truthRange, math.Abs, t.risk))
+		m.shift(c.Figure("mean_error"), t.changeOffGrid(t.truthRange, signed, t.risk))
+		ofSquares = t.changeOffGrid(t.truthRange, square, t.risk)
 		m.shift(c.Figure("rmse"), ofSquares)
 	}
 	if metric := Find(c.Figure("r2")); *metric.field(m) != nil {
@@ -53,16 +53,24 @@ func onExactTimes(t *table, value float64, ends Interval) Interval {
 	return ends.holding(Interval{ends[0] + float64(share*(hidden[0]-ends[0])), ends[1] + float64(share*(hidden[1]-ends[1]))})
 }
 
-// changeOffGrid returns the least and the most by which the mean loss of each bin's prediction can change, once the truths are not rounded.
-func (t *table) changeOffGrid(of func(miss float64) float64, prediction func(bin int) float64) (change Interval) {
+// changeOffGrid returns the least and the most by which the mean loss of each bin's prediction can change, once the truths lie anywhere in their rows' ranges.
+func (t *table) changeOffGrid(rangeOf func(row int) (low, high float64), of func(miss float64) float64, prediction func(bin int) float64) (change Interval) {
 	for side := range change {
 		change[side], _ = t.mean(func(row, bin int) float64 {
-			low, high := t.truthRange(row)
+			low, high := rangeOf(row)
 			at := func(truth float64) float64 { return of(loss.Clipped(t.terms, prediction(bin)-truth)) }
 			return Interval{min(at(low), at(high), at(min(max(prediction(bin), low), high))), max(at(low), at(high))}[side] - at(t.truth(row))
 		})
 	}
 	return change.holding(Interval{}) // only noise could put it to one side
+}
+
+// changeInVariance is the same for the truths' variance.
+func (t *table) changeInVariance(rangeOf func(row int) (low, high float64)) Interval {
+	centre := t.centre()
+	blind := func(int) float64 { return centre }
+	ofSquares, ofMean := t.changeOffGrid(rangeOf, square, blind), t.changeOffGrid(rangeOf, signed, blind)
+	return Interval{ofSquares[0] - square(max(-ofMean[0], ofMean[1])), ofSquares[1]}
 }
 
 // shift moves the ends of a figure's interval, if it has one, by a change in what its formula gives.
@@ -85,10 +93,13 @@ func (m *Metrics) shift(name string, change Interval) {
 func (c Counts) allowInR2(m *Metrics, metric *Metric, ofSquares Interval) {
 	t, value := c.values(), *metric.field(m)
 	spread, _ := variance(t)
-	centre := t.centre()
-	blind := func(int) float64 { return centre }
-	ofSpread, ofMean := t.changeOffGrid(square, blind), t.changeOffGrid(signed, blind)
-	least, most := spread+ofSpread[0]-square(max(-ofMean[0], ofMean[1])), spread+ofSpread[1]
+	ofSpread := t.changeInVariance(t.truthRange)
+	if unit := float64(c.Resolution); unit > 0 {
+		// Nothing holds a hospital to the resolution. Finer truths would typically change the variance by a twelfth of its square, and this allows three times that.
+		recorded, finer := t.changeInVariance(t.recordedRange), square(unit)/4
+		ofSpread = Interval{max(ofSpread[0], recorded[0]-finer), min(ofSpread[1], recorded[1]+finer)}
+	}
+	least, most := spread+ofSpread[0], spread+ofSpread[1]
 
 	// Sheppard's correction is what rounding adds to a variance if the truths are spread evenly over each row.
 	added, _ := t.mean(func(row, _ int) float64 {

@@ -356,7 +356,8 @@ func (c coverage) require(t *testing.T, of string, least, most float64, name str
 	}
 }
 
-// As in TestCoverage, an interval may be cautious on few records but not on many.
+// As in TestCoverage, an interval may be cautious on few records but not on many. These are of the figure on the grid.
+// What version 3 then adds for the truths' rounding is held to its own limits below, and to the exact truths in package score.
 func TestCoverageOfTimesAndNumbers(t *testing.T) {
 	for _, c := range cohorts {
 		t.Run(c.name, func(t *testing.T) {
@@ -366,25 +367,54 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 			if c.isTime {
 				like, names = c.records(r, 2000).chosen(8, 16), []string{"c_index"}
 			}
-			like.Version2 = true // whose intervals are of the figure on the grid. Later ones are held to the exact truths, in package score.
 			truth := must(c.records(r, 1_000_000).countIn(like).Metrics())
 			for _, size := range []struct {
 				records            int
 				sigma, least, most float64
 			}{{300, 0, 0.91, 1}, {3000, 0, 0.925, 0.98}, {5000, 4, 0.925, 0.98}} {
-				seen := coverage{}
+				inVersion := map[int]coverage{2: {}, 3: {}}
 				for range 1000 {
-					seen.add(must(Score(withNoise(r, c.records(r, size.records).countIn(like), size.sigma)))[0].rough, truth)
+					counts := withNoise(r, c.records(r, size.records).countIn(like), size.sigma)
+					for version, seen := range inVersion {
+						counts.Version2 = version == 2
+						onGrid, _ := compute(counts.samples())
+						seen.add(onGrid, truth)
+					}
 				}
 				for _, name := range names {
 					most := size.most
 					if name == "clipped_r2" && size.sigma > 0 { // a ratio of two noisy sums, which is known to be cautious
 						most = 1
 					}
-					seen.require(t, fmt.Sprint(c.name, ", ", size.records, " records, sigma ", size.sigma), size.least, most, name)
+					for version, seen := range inVersion {
+						seen.require(t, fmt.Sprint(c.name, ", ", size.records, " records, sigma ", size.sigma, ", version ", version), size.least, most, name)
+					}
 				}
 			}
 		})
+	}
+}
+
+// All records of a row are put at its inner end, and then at its outer end. The allowance must reach both variances, and little further.
+func TestTheAllowanceForTheGridIsWhatRoundingCanDo(t *testing.T) {
+	o := cohorts[3].records(rand.New(rand.NewPCG(1, 2)), 5000)
+	c := o.countIn(o.chosen(64, 16).withErrors())
+	c.Resolution = 0
+	onGrid, _ := compute(c.samples())
+	rows := c.values()
+	spread, _ := variance(rows)
+	for side, got := range must(c.Metrics()).Intervals["r2"] {
+		var mean, squares float64
+		for row, records := range rows.rows {
+			truth, high := rows.truthRange(row)
+			if (rows.truth(row) > rows.centre()) == (side == 1) {
+				truth = high
+			}
+			mean, squares = mean+records*truth/rows.total, squares+records*square(truth)/rows.total
+		}
+		if want := 1 - (1-onGrid.Intervals["r2"][side])*spread/(squares-square(mean)); (got > want) != (side == 1) || math.Abs(got-want) > 0.001 {
+			t.Errorf("an end of R²'s interval is %.5f, and rounding could put it at %.5f", got, want)
+		}
 	}
 }
 

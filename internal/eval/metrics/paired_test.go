@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -73,6 +74,12 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several seconds")
 	}
+	t.Run("version 2", func(t *testing.T) { requirePairedLossesCover(t, true) })
+	t.Run("version 3", func(t *testing.T) { requirePairedLossesCover(t, false) })
+}
+
+func requirePairedLossesCover(t *testing.T, version2 bool) {
+	t.Parallel()
 	const draws = 600
 	r, bins := rand.New(rand.NewPCG(7, 8)), binning.Between(0.05, 0.1, 0.2, 0.35, 0.5, 0.7, 0.9)
 	both := &wire.Bins{Edges: bins.Edges, Risks: bins.Risks, Pair: true, Second: bins}
@@ -83,7 +90,7 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 			kinds[i], outcomes[i] = int(one(r.Float32() < bins.Risks[bin])), uint16(8*bin+min(max(bin+r.IntN(3)-1, 0), 7))
 		}
 		if spec.Noise == nil {
-			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes)), false))[0]
+			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes)), version2))[0]
 		}
 		l.Withdrawn = r.Perm(int(l.Withdrawals))
 		width, signed := ledger.SizeNoise(spec, 5).Width, []int64{}
@@ -91,7 +98,7 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 		for i, count := range l.Remaining(must(l.CountOutcomes(kinds, outcomes))) {
 			signed = append(signed, int64(count)+int64(math.Round(widths[i].Sigma(1)*r.NormFloat64())))
 		}
-		return must(CompareNoisy(l, signed, width, 1, uint64(records), true))[0]
+		return must(CompareNoisy(l, signed, width, 1, uint64(records), version2))[0]
 	}
 	for _, terms := range []*wire.Loss{nil, {Rule: wire.Loss_RULE_LOG_LOSS, Clip: 0.001, Weights: []float64{1, 3}, Steps: 1000, Parts: 9}, {Rule: wire.Loss_RULE_COST, Weights: []float64{0, 1, 5, 0}, Steps: 1000, Parts: 1}} {
 		spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, 8)}, MinHospitals: 5}
@@ -107,10 +114,11 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 			}
 			covered, firsts := map[string]float64{}, map[string]float64{}
 			for range draws {
-				for _, d := range draw(spec, c.records).Differences {
+				drawn := draw(spec, c.records)
+				for _, d := range drawn.Differences {
 					truth := truths[d.Metric].Difference
 					covered[d.Metric] += one(d.Interval[0] <= truth && truth <= d.Interval[1]) / draws
-					firsts[d.Metric] += *d.First / draws
+					firsts[d.Metric] += *cmp.Or(d.First, &drawn.Tables[0].estimates[d.Metric].first) / draws // even if noise leaves it out
 				}
 			}
 			t.Logf("%v, %+v: %.3f", terms.GetRule(), c, []float64{covered["brier"], covered["log_loss"], covered["cost"], covered["auroc"]})

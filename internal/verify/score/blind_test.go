@@ -94,3 +94,25 @@ func TestNoConstantBeatsTheBaselineOfClippedErrors(t *testing.T) {
 		}
 	}
 }
+
+// F351: whole numbers that each had a row were still taken to lie at its ends.
+func TestR2AllowsLittleForRoundingIfEachRecordedValueHasARow(t *testing.T) {
+	const records = 5000
+	number := numberOn(grid.OfValues(nil, 64, 110, 170, 1), 0)
+	number.Resolution = 1
+	p, random := populationOf(cohortKind{target: number, draw: ofNumbers(sodium, 0.6)}, trialNoises[0], false, records), rand.New(rand.NewPCG(1, 1))
+	if old := p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(row *wire.Row) { row.Figures = 2 }); old.AllErrata != nil {
+		t.Errorf("R² is in %.4f, and has the errata %v", old.Metrics.Intervals["r2"], old.AllErrata)
+	}
+
+	// Nothing holds a hospital to the resolution, so the intervals must cover finer truths too.
+	for name, at := range map[string]func(float64) float64{
+		"whole": sodium, "halves": func(x float64) float64 { return math.Round(278+3*x) / 2 },
+		"fine": func(x float64) float64 { return 139 + x }, "skewed": func(x float64) float64 { return 110 + stay(x)/3 },
+	} {
+		all := populationOf(cohortKind{target: number, draw: ofNumbers(at, 0.6)}, trialNoises[0], false, 20_000).cover(t, records, 30)
+		if c := all["r2 in part 0"]; c.shown == 0 || c.isTooLow() {
+			t.Errorf("%s: %d of %d intervals miss", name, c.missed, c.shown)
+		}
+	}
+}

@@ -15,11 +15,10 @@ import pandas as pd
 import pytest
 from scipy import ndimage
 from sklearn.metrics import confusion_matrix
+from test_compare import paired
 
 import tallyboard
 from tallyboard import _program, patients
-
-from test_compare import paired
 
 TERMS = """
 name = "trial"

@@ -21,7 +21,21 @@ None now. A liar can still widen the noise, though not aim it. Each score's word
 
 ## What is left
 With one such liar among five hospitals, 41 of 200 intervals of accuracy missed. `score.TestIntervalsCoverThoughAHospitalWidensTheNoise` shows that, and is marked as expected to fail.
-Allowing for one liar would multiply every score's allowance for noise by 1.8 among five hospitals, or by 6 in a study, and would not hold against two. A cure takes a proof that the noise was drawn fairly. Neither was built.
+
+## What was tried
+σ was raised to what some liars could make it. These are 200 scores of 5,000 records at five hospitals, with a stated σ of 35:
+
+| liars allowed for | σ | intervals of accuracy that miss, with 0, 1, 2 and 4 liars | honest scores with an AUROC |
+| --- | --- | --- | --- |
+| none, as now | 35 | 6, 45, 70, 98 | 200 |
+| one | 62 | 0, 0, 13, 40 | 200 |
+| two | 81 | 0, 0, 0, 1 | 0 |
+| four | 109 | no accuracy is shown | 0 |
+
+So an allowance that holds against any liars takes the figures from honest scores, and in a study one liar alone takes six times σ. It was not kept.
+Nor can a reader widen only the scores that need it, since a count with wider noise is also the honest count of other records.
+
+A cure takes a proof that the noise was drawn fairly, such as a sign from the coin for each bit of it. That changes the report and multiplies its ciphertexts of noise, and was not tried.
 
 ## Attempts to break the fix
 A hostile reading gave all hospitals the same signs again, and the test failed three times of three, with counts off by 17 σ.

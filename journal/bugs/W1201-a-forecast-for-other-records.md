@@ -8,7 +8,7 @@ It always gave the error on 100,000 records with a prevalence of 0.1, and said s
 
 ## Fix
 It takes the file's `expected_records` and its sample's prevalence, as `challenge check` does, and says if the figure is swamped.
-The ledger's terms do not hold `expected_records`, so a file that is written from a request still gets 100,000.
+The ledger's terms do not hold `expected_records`, so [a request brings them apart](K7-a-request-shows-another-error.md).
 
 ## Tests
 `membercmd.TestAnOperatorIsToldTheErrorOnTheRecordsThatAChallengeExpects` was seen to fail.

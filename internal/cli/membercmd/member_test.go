@@ -16,6 +16,7 @@ func TestAnOperatorIsToldTheErrorOnTheRecordsThatAChallengeExpects(t *testing.T)
 		"features = ['x']\nlabel = 'died'\nclasses = ['no', 'yes']\nnoise = { epsilon = 8, teams = 10, scores_per_team = 20 }\n"
 	for line, want := range map[string]string{
 		"":                         "On 100000 records with a prevalence of 0.1, that is an error of",
+		"# nor is one assumed":     "It does not say how many records it expects",
 		"expected_records = 20000": "On 20000 records with a prevalence of 0.1, that is an error of",
 		"expected_records = 200":   "On 200 records with a prevalence of 0.1, that swamps",
 	} {

@@ -142,7 +142,7 @@ func describeRequest(ctx context.Context, c *cli.Connection, r *inbox.Request, f
 	}
 	if spec := r.GetChallenge(); spec != nil {
 		l.Kind, l.Contact = "challenge", spec.Contact
-		l.File, err = challenge.WriteProposed(filepath.Join(folder, l.Name+"-"+l.Fingerprint), spec, r.Sample())
+		l.File, err = challenge.WriteProposed(filepath.Join(folder, l.Name+"-"+l.Fingerprint), spec, r.Sample(), r.ExpectedRecords)
 	}
 	return l, err
 }
@@ -228,7 +228,7 @@ func (a *app) approvalOf(r *inbox.Request) (*approval, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(folder)
-	path, err := challenge.WriteProposed(folder, r.GetChallenge(), r.Sample())
+	path, err := challenge.WriteProposed(folder, r.GetChallenge(), r.Sample(), r.ExpectedRecords)
 	if err != nil {
 		return nil, err
 	}

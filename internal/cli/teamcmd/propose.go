@@ -63,7 +63,11 @@ profile, which becomes the default. Run it again to send a corrected file, or to
 		}
 		remote.TrustFile, remote.KeyFile = j.Trust, j.Key
 		return a.Connect(cmd, remote, func(ctx context.Context, c *cli.Connection) error {
-			asked, err := c.Ask(ctx, code, &wire.JoinRequest{Admit: &wire.JoinRequest_Challenge{Challenge: spec}}, proposal.Sample, remote.Routes)
+			view, err := c.Consortium(ctx)
+			if err != nil {
+				return err
+			}
+			asked, err := c.Ask(ctx, code, proposal.Request(view.At().Rules), proposal.Sample, remote.Routes)
 			if err != nil {
 				return err
 			}

@@ -1,7 +1,6 @@
 package challenge
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -150,9 +149,9 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 }
 
 // Caution says, for whoever is about to admit a challenge, what its choices about noise and proofs mean.
-// Its forecast is for so many records, or with 0 for [UsualRecords], and for this prevalence.
+// Its forecast is for so many records, and for this prevalence. With 0 it says that their number is not known, and gives two sizes.
 func Caution(spec *wire.ChallengeSpec, records uint64, prevalence float64) string {
-	noise := noiseCaution(spec, cmp.Or(records, UsualRecords), prevalence)
+	noise := noiseCaution(spec, records, prevalence)
 	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
 		return noise
 	}
@@ -165,7 +164,15 @@ func noiseCaution(spec *wire.ChallengeSpec, records uint64, prevalence float64) 
 			"Only hospitals that set allow_exact_counts will join.", spec.Name)
 	}
 	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
-	if f, err := NewForecast(spec, Population{records, max(UsualHospitals, int(spec.MinHospitals)), prevalence}); err == nil {
+	sizes := []uint64{records}
+	if records == 0 {
+		caution, sizes = caution+" It does not say how many records it expects, so ask its organiser.", []uint64{UsualRecords / 20, UsualRecords}
+	}
+	for _, records := range sizes {
+		f, err := NewForecast(spec, Population{records, max(UsualHospitals, int(spec.MinHospitals)), prevalence})
+		if err != nil {
+			continue
+		}
 		effect := "swamps"
 		if deviation := f.Errors[0].Noise; deviation != nil {
 			effect = fmt.Sprintf("is an error of about %.2g in", *deviation)

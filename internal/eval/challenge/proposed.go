@@ -36,13 +36,23 @@ func ReadProposed(path string) (_ *Proposed, err error) {
 	return p, nil
 }
 
-// WriteProposed puts the file of a checked spec in a folder, with its sample, and returns the file's path.
+// Request returns what its organiser asks of members who are under this version of the rules.
+func (p *Proposed) Request(rules uint32) *wire.JoinRequest {
+	r := &wire.JoinRequest{Admit: &wire.JoinRequest_Challenge{Challenge: p.Spec}}
+	if rules >= 3 {
+		r.ExpectedRecords = p.File.ExpectedRecords
+	}
+	return r
+}
+
+// WriteProposed puts the file of a checked spec in a folder, with its sample and any expected records, and returns the file's path.
 // Only their owner can read them, since nobody has yet seen that the sample may be public.
-func WriteProposed(folder string, spec *wire.ChallengeSpec, sample []byte) (string, error) {
+func WriteProposed(folder string, spec *wire.ChallengeSpec, sample []byte, expectedRecords uint64) (string, error) {
 	if err := durable.MkdirAll(folder, 0o700); err != nil {
 		return "", err
 	}
 	f, path := FileOf(spec), filepath.Join(folder, "challenge.toml")
+	f.ExpectedRecords = expectedRecords
 	if spec.Sample != nil {
 		f.Sample, f.SampleHashes = spec.Sample.Name, nil
 		if err := durable.WriteFile(filepath.Join(folder, f.Sample), sample, 0o600); err != nil {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,7 @@ func TestAProposedChallengeIsReadAtAMemberAsItsOrganiserReadIt(t *testing.T) {
 	for _, noise := range []string{"'off'", "{ epsilon = 4, teams = 9, withdrawals = 5, leaves = 0.25 }"} {
 		for _, terms := range []string{
 			features + label + "missing = true\ncloses = 2100-01-01T00:00:00+02:00\nthreshold = 0.1\nexpected_records = 3000\n",
+			features + label + "rank_by = 'brier'\nexpected_records = 3000\n", features + label + "rank_by = 'brier'\nexpected_records = 3000000\n",
 			features + label + "loss = { rule = 'brier' }\ninference = 'off'\n[[subgroups]]\ncolumn = 'a'\ncuts = [50]\n",
 			features + "targets = [{ label = 'days', event = 'died' }, { label = 'stay', min = 0, max = 90 }, { label = 'grade', classes = ['I', 'II', 'III'], bins = 8 }]\n",
 			"features = ['a', 'd']\nshape = [1, 1, 2]\n" + label,
@@ -32,7 +34,11 @@ func TestAProposedChallengeIsReadAtAMemberAsItsOrganiserReadIt(t *testing.T) {
 			if err != nil {
 				t.Fatal(terms, err)
 			}
-			path, err := WriteProposed(t.TempDir(), spec, table)
+			var expected uint64
+			if _, after, found := strings.Cut(terms, "expected_records = "); found {
+				fmt.Sscan(after, &expected)
+			}
+			path, err := WriteProposed(t.TempDir(), spec, table, expected)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -34,80 +36,135 @@ func buildReleased(t *testing.T, commit string) string {
 	return filepath.Join(folder, "bin", "tallyboard")
 }
 
+// released is a stored consortium that starts on the programs of its own release.
+type released struct {
+	*storedConsortium
+	*local.Consortium
+	programs string // the folder of those
+}
+
+func startReleased(t *testing.T, commit string) *released {
+	old := buildReleased(t, commit)
+	s := unpackConsortium(t, "../golden/testdata/consortium-"+map[string]string{version1: "v1", version2: "v2"}[commit])
+	s.asOriginals()
+	c := lt.Must(local.Load(filepath.Join(s.dir, "consortium"), old))
+	t.Cleanup(func() { c.Close() })
+	lt.Must(c.ServePages()) // other tests have the same stored addresses, so they must be claimed
+	for _, n := range slices.Concat(c.Members, c.Hospitals) {
+		ok(t, n.Start())
+	}
+	return &released{s, c, filepath.Dir(old)}
+}
+
+func (r *released) asOld(command string) {
+	r.t.Helper()
+	r.shell("PATH=" + r.programs + ":$PATH; " + asStoredTeam + command)
+}
+
+func (r *released) askAsOld(command string, into any) {
+	r.t.Helper()
+	r.asOld(command + " --json >../printed.json || { cat ../printed.json; false; }")
+	ok(r.t, json.Unmarshal(lt.Must(os.ReadFile(filepath.Join(r.dir, "printed.json"))), into))
+}
+
+// submit sends a model by the release's program, and returns its number.
+func (r *released) submit(team int, arguments string) string {
+	r.t.Helper()
+	var saved struct{ Tally json.Number }
+	r.askAsOld(fmt.Sprintf("submit %s --key teams/team-%d.key", arguments, team), &saved)
+	return saved.Tally.String()
+}
+
+func (r *released) train() {
+	r.shell("sed -i 's/^epsilon.*/epsilon = 2.0/' consortium/models/job.toml")
+	r.asOld("train models/job.toml --no-wait")
+}
+
+// upgrade stops some nodes, and then starts them on today's programs.
+func (r *released) upgrade(nodes ...*local.Node) {
+	for _, n := range nodes {
+		n.Stop()
+	}
+	for _, n := range nodes {
+		n.Binary = lt.Must(plainBinary())
+		ok(r.t, n.Start())
+	}
+}
+
+func (r *released) switchRules() {
+	for _, n := range r.Members[:3] {
+		r.shell(fmt.Sprintf("%smember rules %d --config %s", asStoredTeam, version.Rules, n.Config()))
+	}
+	for shown := (struct{ Rules int }{}); shown.Rules != version.Rules; r.pause() {
+		r.ask("consortium show", &shown)
+	}
+}
+
+// finish requires that all pending work ends, with a second score of narrow and the training job,
+// that old receipts and scores stand, and that both kinds of audit pass.
+func (r *released) finish(narrow string, pending []string) {
+	for _, number := range pending {
+		var status struct{ Score struct{ Hospitals []string } }
+		r.ask("status "+number+" --wait", &status)
+		// One of these two was absent, and the other reported before the switch.
+		for _, name := range []string{slices.Min(status.Score.Hospitals), slices.Max(status.Score.Hospitals)} {
+			r.shell(asStoredTeam + "hospital audit " + number + " --config hospitals/" + name + "/hospital.toml")
+		}
+	}
+	r.shell(asStoredTeam + "train wait")
+	for status := map[string]any{}; status["rescored_as"] == nil; r.pause() {
+		r.ask("status "+narrow, &status)
+	}
+	for _, pin := range slices.Concat(r.Pending, r.New) {
+		r.scoreNear(pin)
+	}
+	r.holdTo(r.Offline)
+	r.holdTo(slices.DeleteFunc(r.Online, func(pin pinnedCommand) bool {
+		return !strings.HasPrefix(pin.Command, "status") && !strings.HasPrefix(pin.Command, "hospital audit") // boards have new rows
+	}))
+	r.holdTo([]pinnedCommand{{`audit $(find . -name '*.model' | sed 's/^/--model /')`, []byte(`{"passed": true}`)}, {"consortium show", []byte(`{"lies": []}`)}})
+	if len(r.Crashes()) > 0 {
+		r.t.Error(<-r.Crashes())
+	}
+}
+
 // Promise 122, between two real releases. Teams keep version 2's program until the switch.
 func TestVersion2UpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	takeRoom(t)
-	old := buildReleased(t, version2)
-	s := unpackConsortium(t, "../golden/testdata/consortium-v2")
-	s.asOriginals()
-	c := lt.Must(local.Load(filepath.Join(s.dir, "consortium"), old))
-	defer c.Close()
-	lt.Must(c.ServePages()) // other tests have the same stored addresses, so they must be claimed
-	nodes := slices.Concat(c.Members[:2], c.Hospitals[3:], c.Members[2:], c.Hospitals[:3])
-	for _, n := range nodes {
-		ok(t, n.Start())
-	}
+	r := startReleased(t, version2)
 	var sent []string
-	submit := func(team int, arguments string) {
-		sent = append(sent, strings.TrimSpace(s.shell(fmt.Sprintf(`PATH=%s:$PATH; %ssubmit %s --key teams/team-%d.key --json 2>../said | sed -n 's/^  "tally": \(.*\),/\1/p' || { cat ../said; false; }`,
-			filepath.Dir(old), asStoredTeam, arguments, team))))
-	}
+	submit := func(team int, arguments string) { sent = append(sent, r.submit(team, arguments)) }
 	awaitScores := func() {
 		for _, number := range sent {
-			s.holdTo([]pinnedCommand{{"status " + number + " --wait", []byte(`{"score": {"inference_proved": true}}`)}})
+			r.holdTo([]pinnedCommand{{"status " + number + " --wait", []byte(`{"score": {"inference_proved": true}}`)}})
 		}
 		sent = nil
 	}
 	models := []string{"models/no-age.onnx", "models/no-lactate.onnx", "models/no-pulse.onnx", "models/weak.onnx"}
-	for i, n := range nodes {
+	for i, n := range slices.Concat(r.Members[:2], r.Hospitals[3:], r.Members[2:], r.Hospitals[:3]) {
 		submit(1+i/4, models[i%4]+" --challenge triage")
 		if i%4 == 2 { // with noise, a loss and a patient who has withdrawn
 			submit(3, models[i/4]+" --challenge mortality")
 			submit(4, models[i/4]+" --challenge mortality --against models/linear.onnx")
 			awaitScores() // by members and hospitals of both versions
 		}
-		n.Stop()
-		n.Binary = lt.Must(plainBinary())
-		ok(t, n.Start())
+		r.upgrade(n)
 	}
 	awaitScores()
 
-	// With one hospital down, every kind of work is pending at the switch, and one score is due again.
-	c.Hospitals[0].Stop()
+	// With one hospital down, work is pending at the switch, and one score is due again.
+	r.Hospitals[0].Stop()
 	submit(4, "models/forest.onnx --challenge triage")
 	narrow := sent[0]
 	awaitScores()
 	submit(3, models[3]+" --challenge mortality")
 	submit(4, models[3]+" --challenge mortality --against models/linear.onnx")
-	s.shell(fmt.Sprintf("PATH=%s:$PATH; sed -i 's/^epsilon.*/epsilon = 2.0/' consortium/models/job.toml; %strain models/job.toml --no-wait", filepath.Dir(old), asStoredTeam))
-	for _, n := range c.Members[:3] {
-		s.shell(fmt.Sprintf("%smember rules %d --config %s", asStoredTeam, version.Rules, n.Config()))
-	}
-	for shown := (struct{ Rules int }{}); shown.Rules != version.Rules; s.pause() {
-		s.ask("consortium show", &shown)
-	}
-	ok(t, c.Hospitals[0].Start())
+	r.train()
+	r.switchRules()
+	ok(t, r.Hospitals[0].Start())
 	pending := sent
 	awaitScores()
-	s.shell(asStoredTeam + "train wait")
-	for status := map[string]any{}; status["rescored_as"] == nil; s.pause() {
-		s.ask("status "+narrow, &status)
-	}
-
-	for _, pin := range slices.Concat(s.Pending, s.New) {
-		s.scoreNear(pin)
-	}
-	s.holdTo(s.Offline)
-	s.holdTo(slices.DeleteFunc(s.Online, func(pin pinnedCommand) bool {
-		return !strings.HasPrefix(pin.Command, "status") && !strings.HasPrefix(pin.Command, "hospital audit") // boards have new rows
-	}))
-	for _, number := range pending {
-		s.shell(asStoredTeam + "hospital audit " + number + " --config " + c.Hospitals[1].Config())
-	}
-	s.holdTo([]pinnedCommand{{`audit $(find . -name '*.model' | sed 's/^/--model /')`, []byte(`{"passed": true}`)}, {"consortium show", []byte(`{"lies": []}`)}})
-	if len(c.Crashes()) > 0 {
-		t.Error(<-c.Crashes())
-	}
+	r.finish(narrow, pending)
 }
 
 // O8

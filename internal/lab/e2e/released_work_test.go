@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+)
+
+// Promises 122 and 304. A release's own nodes save and half collect each kind of work that it knows, and today's finish it.
+func TestEveryKindOfPendingWorkOutlastsAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, commit := range map[string]string{"paused from version 1": version1, "rolling from version 2": version2} {
+		t.Run(name, func(t *testing.T) {
+			takeRoom(t)
+			r := startReleased(t, commit)
+			first, last := r.Hospitals[:5], r.Hospitals[5:]
+			absent := []*local.Node{first[0], last[4]}
+			r.shell("cd consortium; python -B " + lt.Must(filepath.Abs("testdata/released/inputs.py")))
+
+			r.shell("sed -i '1i closes = " + time.Now().UTC().Add(90*time.Second).Format(time.RFC3339) + "' consortium/challenges/closing.toml")
+			r.open("closing", last, `records = "closing.csv"`, `final_records = "closing-final.csv"`)
+			absent[1].Stop()
+			pending := []string{r.submit(1, "models/linear.onnx --challenge closing")}
+			narrow := r.submit(4, "models/forest.onnx --challenge triage")
+
+			const onScans = " --challenge scans --sample challenges/scans-sample"
+			r.open("scans", first, `records = "scans"`)
+			scanned := r.submit(1, "models/scans.onnx"+onScans)
+			var before, again struct {
+				Score struct{ Bins, Histogram, Matrix any }
+			}
+			r.askAsOld("status "+scanned+" --wait", &before)
+			r.askAsOld("status "+narrow+" --wait", new(any))
+
+			absent[0].Stop()
+			pending = append(pending,
+				r.submit(2, "models/scans-again.onnx"+onScans),
+				r.submit(3, "models/scans-large.onnx"+onScans),
+				r.submit(2, "models/survival.onnx --challenge survival"))
+			if commit == version2 { // these have a patient who has withdrawn
+				pending = append(pending,
+					r.submit(3, "models/weak.onnx --challenge mortality"),
+					r.submit(4, "models/weak.onnx --challenge mortality --against models/linear.onnx"))
+			}
+			r.train()
+			var final struct{ Finalists []struct{ Tally json.Number } }
+			for ; len(final.Finalists) == 0 || final.Finalists[0].Tally == ""; r.pause() {
+				r.askAsOld("final show --challenge closing", &final)
+			}
+			pending = append(pending, final.Finalists[0].Tally.String())
+			for _, number := range pending {
+				var status struct{ Score any }
+				if r.askAsOld("status "+number, &status); status.Score != nil {
+					t.Fatalf("%s was scored before the upgrade", number)
+				}
+			}
+
+			running := slices.Concat(r.Members[:2], first[1:], r.Members[2:], last[:4])
+			if commit == version1 {
+				r.upgrade(running...)
+			} else {
+				for _, n := range running {
+					r.upgrade(n)
+				}
+			}
+			r.switchRules()
+			r.upgrade(absent...)
+
+			r.finish(narrow, append(pending, scanned))
+			// N5
+			ok(t, os.WriteFile(filepath.Join(r.dir, "bins.json"), lt.Must(json.Marshal(before.Score.Bins)), 0o600))
+			r.ask("submit models/scans.onnx --wait --key teams/team-4.key --bins ../bins.json"+onScans, &again)
+			if before.Score.Histogram == nil || !reflect.DeepEqual(again, before) {
+				t.Errorf("one model on the same frozen images gave\n%v\nand then\n%v", before, again)
+			}
+		})
+	}
+}
+
+// open takes a challenge with exact counts from its file to its opening, by the release's commands.
+func (r *released) open(challenge string, hospitals []*local.Node, settings ...string) {
+	for _, n := range r.Members[:2] {
+		r.asOld(fmt.Sprintf("member admit challenge challenges/%s.toml --config %s", challenge, n.Config()))
+	}
+	for _, n := range hospitals {
+		r.shell(fmt.Sprintf("cat %s - >%[1]s.draft <<'END'\n\n[[challenge]]\nname = %q\nallow_exact_counts = true\n%s\nEND\nmv %[1]s.draft %[1]s",
+			n.Config(), challenge, strings.Join(settings, "\n")))
+		r.asOld("hospital enrol --config " + n.Config())
+	}
+	for team := 1; team <= 4; team++ {
+		r.asOld(fmt.Sprintf("challenge invite %s teams/team-%d.card --key organiser/organiser.key", challenge, team))
+	}
+	r.asOld("challenge open " + challenge + " --key organiser/organiser.key")
+}

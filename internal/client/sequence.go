@@ -120,7 +120,17 @@ func (c *Client) anyTerms(ctx context.Context, challenge string) (*wire.Challeng
 // VoidRequestsOn ends every enrolment and policy for a panel that the client's hospital has signed, and that the ledger has not taken.
 // Call it before telling anyone that the ledger needs no change.
 func (c *Client) VoidRequestsOn(ctx context.Context, panel string) error {
-	place, err := c.nextPlace(ctx, c.key, ledger.SubjectOfPanel(panel), lookUp)
+	return c.void(ctx, ledger.SubjectOfPanel(panel))
+}
+
+// VoidJobs ends every request for a job that the client's team has signed, and that the ledger has not taken.
+// Call it before acting on whichever job is the team's latest.
+func (c *Client) VoidJobs(ctx context.Context) error {
+	return c.void(ctx, ledger.SubjectOf(&wire.Entry{Step: new(wire.Entry_Train)}))
+}
+
+func (c *Client) void(ctx context.Context, subject *wire.Subject) error {
+	place, err := c.nextPlace(ctx, c.key, subject, lookUp)
 	if err != nil {
 		return err
 	}

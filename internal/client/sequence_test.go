@@ -240,6 +240,11 @@ func TestARequestThatTimedOutUndoesNoLaterOne(t *testing.T) {
 		"an approval":         {"m0", approving(fresh), withdrawing(fresh)},
 		"a change of members": {"m0", approving(lt.ChangeMotion(base.Replacement(3, 4))), approving(lt.ChangeMotion(base.Replacement(3, 5)))},
 		"a policy":            {"h0", settingPolicy(new(wire.Policy)), settingPolicy(&wire.Policy{AnyTeam: true, ExactSums: true})},
+		"a job": {"ada", // F301
+			func(ctx context.Context, cl *client.Client) error {
+				return second(cl.Train(ctx, lt.JobSpec("sepsis", 2, 0)))
+			},
+			func(ctx context.Context, cl *client.Client) error { return cl.VoidJobs(ctx) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			honest := withholdingOn(base.Clone())

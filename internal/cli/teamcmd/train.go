@@ -114,10 +114,10 @@ func (a *app) trainCheck() *cobra.Command {
 }
 
 // onJob makes cmd act on the job that its argument names, or else on the team's latest.
-func (a *app) onJob(cmd *cobra.Command, run func(ctx context.Context, c *cli.Connection, id []byte) error) *cobra.Command {
+func (a *app) onJob(cmd *cobra.Command, find jobFinder, run func(ctx context.Context, c *cli.Connection, id []byte) error) *cobra.Command {
 	cmd.Use, cmd.Args = cmd.Use+" [JOB]", cobra.MaximumNArgs(1)
 	r := a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
-		id, err := findJob(ctx, c, args)
+		id, err := find(ctx, c, args)
 		if err != nil {
 			return err
 		}
@@ -125,6 +125,18 @@ func (a *app) onJob(cmd *cobra.Command, run func(ctx context.Context, c *cli.Con
 	})
 	cmd.Flags().StringVar(&r.KeyFile, "key", "", "the team's key `FILE`; JOB is then by default its latest (or TALLYBOARD_KEY)")
 	return cmd
+}
+
+type jobFinder func(ctx context.Context, c *cli.Connection, args []string) ([]byte, error)
+
+// findJobToStop first voids any job that timed out, which could otherwise start after the one before it had been stopped.
+func findJobToStop(ctx context.Context, c *cli.Connection, args []string) ([]byte, error) {
+	if len(args) == 0 {
+		if err := c.VoidJobs(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return findJob(ctx, c, args)
 }
 
 func findJob(ctx context.Context, c *cli.Connection, args []string) ([]byte, error) {
@@ -146,13 +158,13 @@ func findJob(ctx context.Context, c *cli.Connection, args []string) ([]byte, err
 }
 
 func (a *app) trainStatus() *cobra.Command {
-	return a.onJob(&cobra.Command{Use: "status", Short: "Show how far a job has come"}, a.showJob)
+	return a.onJob(&cobra.Command{Use: "status", Short: "Show how far a job has come"}, findJob, a.showJob)
 }
 
 func (a *app) trainWait() *cobra.Command {
 	cmd := &cobra.Command{Use: "wait", Short: "Follow a job to its end, check its receipt and save its model"}
 	files := trainedFlags(cmd)
-	return a.onJob(cmd, func(ctx context.Context, c *cli.Connection, id []byte) error {
+	return a.onJob(cmd, findJob, func(ctx context.Context, c *cli.Connection, id []byte) error {
 		if _, err := c.Job(ctx, id); err != nil {
 			return err
 		}
@@ -161,7 +173,7 @@ func (a *app) trainWait() *cobra.Command {
 }
 
 func (a *app) trainStop() *cobra.Command {
-	cmd := a.onJob(&cobra.Command{Use: "stop", Short: "Stop a job, which keeps its finished rounds"}, func(ctx context.Context, c *cli.Connection, id []byte) error {
+	cmd := a.onJob(&cobra.Command{Use: "stop", Short: "Stop a job, which keeps its finished rounds"}, findJobToStop, func(ctx context.Context, c *cli.Connection, id []byte) error {
 		if err := c.StopJob(ctx, id); err != nil {
 			return err
 		}

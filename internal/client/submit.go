@@ -60,11 +60,11 @@ type Status struct {
 	// KeptOut is as in [ledger.Status].
 	KeptOut wire.Grounds `json:"-"`
 
-	at      mark         // the checkpoint that proves it
-	grounds wire.Grounds // on which it was set aside
-	cohort  []uint32     // its seats, once it is sealed
-	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
-	counts  []uint64     // once they are published
+	at      mark     // the checkpoint that proves it
+	dropped error    // why it will never be scored
+	cohort  []uint32 // its seats, once it is sealed
+	sealed  [][]byte // the hashes of the cohort's reports, once there is one
+	counts  []uint64 // once they are published
 }
 
 // Submit is [Client.SubmitWithBins] with the bins waived, so that the score has no figure that needs them.
@@ -222,13 +222,8 @@ func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequ
 		})
 }
 
-// Err returns a refusal if the submission was set aside or is a second score that was given up, and so will never be scored.
-func (s *Status) Err() error {
-	if s.Stage != ledger.SetAside && s.Stage != ledger.Dropped {
-		return nil
-	}
-	return ledger.WasSetAside(s.Tally, s.grounds)
-}
+// Err returns a refusal if the submission was set aside or given up, and so will never be scored.
+func (s *Status) Err() error { return s.dropped }
 
 // Status returns where a submission stands, by its id.
 func (c *Client) Status(ctx context.Context, id []byte) (*Status, error) {
@@ -313,7 +308,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Previous:     t.Previous,
 		KeptOut:      s.KeptOut,
 		at:           markOf(v.At()),
-		grounds:      t.Grounds,
+		dropped:      ledger.WasDropped(t),
 		cohort:       t.Seal.GetCohort(),
 		sealed:       t.Seal.GetReports(),
 		counts:       t.Result.GetCounts(),

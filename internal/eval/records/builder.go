@@ -145,9 +145,9 @@ func (b *builder) textColumns(header []string) (wanted []column) {
 		wanted[i].numeric = b.set.Schema.holdsNumbers(wanted[i].name)
 	}
 	if s := b.set.Schema; s.IDColumn != "" || slices.Contains(header, IDColumn) {
-		wanted = append(wanted, column{name: s.idColumn(), addText: b.addID})
-		b.set.RivalIDs = s.rivalIDs(header)
+		wanted = append(wanted, column{name: s.idColumn(), addText: b.addID, verbatim: b.readsOnlyIDs()})
 	}
+	b.set.RivalIDs = b.set.Schema.rivalIDs(header)
 	return wanted
 }
 

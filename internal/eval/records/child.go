@@ -53,7 +53,7 @@ type reply struct {
 	Labels, Strata []int
 	Truths         []float32
 	IDs            []string
-	RivalIDs       string
+	RivalIDs       []string
 	Source         []SourceColumn
 	Features       int
 	Relayed        bool // other replies follow, and the last has the rest

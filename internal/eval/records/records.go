@@ -151,7 +151,7 @@ type Set struct {
 	Truths   []float32      // for each target that is a time or a number, each record's truth before it was put on the grid: see [Set.TruthsOf]
 	Strata   []int          // each record's subgroups as one number, the first grouping highest; nil without groupings
 	IDs      []string       // nil if no column of ids was read
-	RivalIDs string         // another column that is named like the patients' ids, or ""
+	RivalIDs []string       // other columns that are named like the patients' ids
 	Source   []SourceColumn // each of the file's columns, if the schema asks for them
 	// IDHashes may take the place of the IDs in a set that has its commitment, and is only compared from then on: see [Set.AppendIDHashes].
 	IDHashes [][sha256.Size]byte

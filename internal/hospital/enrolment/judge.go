@@ -134,9 +134,9 @@ func (st *standing) checkProtection() (err error) {
 
 // checkIDs refuses a set in which nothing shows that each row is another patient.
 func (st *standing) checkIDs() error {
-	if rival := st.set.Records.RivalIDs; rival != "" && st.Limits.IDColumn == "" && !st.Limits.OneRowPerPatient {
+	if rival := st.set.Records.RivalIDs; len(rival) > 0 && st.set.HasIDs() && st.Limits.IDColumn == "" && !st.Limits.OneRowPerPatient {
 		return fmt.Errorf(`%s has the columns "id" and %q, and one may only number the rows or the visits; `+
-			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival)
+			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival[0])
 	}
 	if st.set.HasIDs() || st.Limits.OneRowPerPatient {
 		return nil

@@ -47,7 +47,7 @@ type Set struct {
 	statement   *tally.Statement // about the class counts
 
 	idColumn  string           // that its loader was given, which an enrolled set's ids need not come from
-	rival     *rivalIDs        // or nil
+	rival     []rivalIDs       // or nil
 	looseIDs  records.LooseIDs // if its loader keeps those; they may be from a column that was passed over at its enrolment
 	compared  *sync.Map        // the outcome of each comparison with another set
 	copied    *lazyCopy

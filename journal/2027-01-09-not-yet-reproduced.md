@@ -13,7 +13,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
 | K5 | What is left of it: only the team's program refuses a model that cannot see one input's padding, so a client of version 2 can still send one. | 700 |
-| F92, U1, W41 | Behind an imputer, a misspelt category only gets a warning. A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
+| U1, W41 | A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
 | | **Waits** | |
 | K15 | Disks that are lost in quick succession can stop the ledger until operators sign. This one has been seen: on nine quiet cores, `bench faults --derail` with seed 693371810 saves nothing for 41 s. Seed 630471701 now holds. Each ran once. | 7, 19 |
 | K14 | What is left of it: after all members move at once, a hospital that is wiped before its next report still retires its challenges, and teams are not told of a retirement. | 7, 20 |
@@ -42,7 +42,7 @@ An independent reading found these. Each should be made as strict as it was, or 
 ## Leads from independent tests
 
 - A plan's `--nothing-lost` may ignore members' witnesses, and a rollback across a large growth may silence members while `recover` finds nothing to do.
-- `patients.convert` drops an empty item from a stack without a word. GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
+- GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.
 - A member that has left, and restarts, may stop before the others release it.
 - Newcomers' denials may count towards a quorum that lacks a blob.

@@ -92,6 +92,8 @@ type column struct {
 	addText  func(string) error
 	numeric  bool // its cells are numbers, and not names
 	verbatim bool // it takes any text, even none, and is left out if the file holds something else there
+	// ownMark is set where nothing says which columns are used, so that no other may show what this one's decimal mark means.
+	ownMark *decimalMark
 
 	// These are a feature's.
 	missing    bool

@@ -62,6 +62,7 @@ type Entry struct {
 	Model []byte
 	// Risks are the model's risks on some records like the hospitals', such as a validation set. They stay on
 	// this machine. With two classes, scores are counted in bins of risk, and the model loses AUROC unless those suit it.
+	// With several outputs that have bins, give all of one record's in their order, and then the next record's.
 	// Risks may be left out if the challenge has sample data and the model's inference can be proved.
 	Risks []float32
 	// Outputs are the labels that the model's outputs are for, in their order. A challenge with several targets
@@ -156,7 +157,7 @@ func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, 
 	if err != nil {
 		return nil, err
 	}
-	if err := m.CheckRisksOn(sample); err != nil {
+	if err := m.CheckRisksOn(sample, e.Risks...); err != nil {
 		return nil, badModel(err)
 	}
 	if len(e.Risks) > 0 {

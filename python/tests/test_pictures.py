@@ -236,3 +236,11 @@ def test_no_item_of_a_stack_takes_an_empty_ones_place(cell: Any) -> None:
     with pytest.raises(tallyboard.SetupError, match="is empty"):
         patients.convert(pd.DataFrame({"x": [cell]}), "out", ["x"])
     patients.convert(pd.DataFrame({"x": ["set/L.png|", [INDICES, None]]}), "out", ["x"])
+
+
+def test_a_series_keeps_its_steps_and_its_columns() -> None:
+    patients.convert(pd.DataFrame({"x": [[[1, 2], [None, None], [3, 4], [pd.NA, None]]]}), "out", ["x"])
+    np.testing.assert_array_equal(np.load("out/1-0.npy"), [[1, 2], [np.nan] * 2, [3, 4], [np.nan] * 2])
+    vitals = pd.DataFrame({"pulse": [60, 70], "pressure": [120, 130]})
+    with pytest.raises(tallyboard.SetupError, match=r"row 2.*another place"):
+        patients.convert(pd.DataFrame([{"x": vitals}, {"x": vitals[["pressure", "pulse"]]}]), "other", ["x"])

@@ -207,6 +207,8 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	case len(ofEvents) < fewestEvents:
 		return fmt.Errorf("give a sample with at least %d events, from which the intervals of time are chosen; or give grid, the ends of 8 or more "+
 			"intervals in which you expect about equal shares of the events. The longest time alone does not say where those are", fewestEvents)
+	case slices.Max(values) > most:
+		return fmt.Errorf("the sample has times beyond max = %v, which censors nothing; leave it out, or have the sample and the hospitals censor their records there", most)
 	default:
 		made.Grid = grid.OfTimes(ofEvents, steps)
 	}

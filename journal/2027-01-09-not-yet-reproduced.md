@@ -12,7 +12,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
-| K5 | What is left of it: only the team's program refuses a model that cannot see one input's padding, so a client of version 2 can still send one. | 700 |
 | U1, W41 | A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
 | | **Waits** | |
 | K15 | Disks that are lost in quick succession can stop the ledger until operators sign. This one has been seen: on nine quiet cores, `bench faults --derail` with seed 693371810 saves nothing for 41 s. Seed 630471701 now holds. Each ran once. | 7, 19 |
@@ -48,6 +47,5 @@ An independent reading found these. Each should be made as strict as it was, or 
 - Newcomers' denials may count towards a quorum that lacks a blob.
 - One bad sector in `audit.log` may block audits of all later reports.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
-- `noise.delta = 0` becomes 10⁻⁶ without a word, and a target of time may ignore `max`.
 - The Go package may forget handovers between runs, and not check the order of outputs against a sample.
 - Frozen sets that overlap can serve in turn, and a worker is given the whole seed of a report's ciphertexts.

@@ -47,6 +47,7 @@ func TestAnEntrysRisksPlaceItsBins(t *testing.T) {
 	for i := range 1000 {
 		e.Risks = append(e.Risks, float32(i)/10_000)
 	}
+	e.Risks = append(e.Risks, 1) // so that they span the model's own
 	_, bins, err := team.prepare(t.Context(), e)
 	if among, _ := slices.BinarySearch(must(bins, err).Edges, 0.1); among < len(bins.Edges)*2/3 {
 		t.Errorf("the edges are %v", bins.Edges)

@@ -93,7 +93,8 @@ func (n *Noise) UnmarshalJSON(data []byte) error {
 	var given map[string]any
 	_ = json.Unmarshal(data, &given) // it has just been decoded
 	for name, value := range given {
-		if name = strings.ToLower(name); value == 0.0 && (name == "delta" || name == "scores_per_team") {
+		name = strings.ToLower(name)
+		if value == 0.0 && (name == "delta" || name == "scores_per_team") {
 			return fmt.Errorf("noise cannot have %s = 0; give more, or leave it out for the default", name)
 		}
 	}

@@ -45,7 +45,5 @@ An independent reading found these. Each should be made as strict as it was, or 
 - A false share of the noise's coin goes on no record.
 - A member that has left, and restarts, may stop before the others release it.
 - Newcomers' denials may count towards a quorum that lacks a blob.
-- One bad sector in `audit.log` may block audits of all later reports.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
 - The Go package may forget handovers between runs, and not check the order of outputs against a sample.
-- Frozen sets that overlap can serve in turn, and a worker is given the whole seed of a report's ciphertexts.

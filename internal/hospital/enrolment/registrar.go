@@ -28,9 +28,10 @@ type registrar struct {
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
 	// tell is given the exposure of each set, before it is enrolled.
-	tell  func(*Exposure)
-	draft      // of the settings, if it is on command
-	memo  memo // as the last survey found it
+	tell   func(*Exposure)
+	draft         // of the settings, if it is on command
+	memo   memo   // as the last survey found it
+	roster uint32 // the latest that was known as that began
 
 	files    map[string]recordsFile         // by panel
 	samples  sync.Map                       // the files of the listed challenges' public samples, by hash
@@ -138,7 +139,7 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 			return exposure.refusal
 		}
 	}
-	enrol, err := st.set.Enrolment(st.key, revision)
+	enrol, err := st.set.Enrolment(st.key, revision, st.rules)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
 | K23, K24 | A member or a hospital can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
-| R240 | CSV and `.npz` samples have no limit on time, and are not read in a confined process. Since F27, the Go package reads a Parquet sample in its user's process. | 113, 313 |
+| R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |
 | L171 | Floods from a few addresses can starve others. | 39, 143 |
 | W40, L230 | Small faults in `wait` and large archives. | 76, 326 |
 | | **Checks** | |

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/grid"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
@@ -234,7 +235,7 @@ func CheckAdmissible(spec *wire.ChallengeSpec) error {
 // valuesIn returns the target's values in a sample, and those of the records that had the event.
 // They are nil if there is no such sample. A bad one is reported when it is hashed.
 func (t Target) valuesIn(sample string) (values, ofEvents []float64) {
-	schema := records.Schema{Features: []string{t.Label}}
+	schema := records.Schema{Features: []string{t.Label}, SampleTime: new(time.Duration)}
 	if t.Event != "" {
 		schema.Features = append(schema.Features, t.Event)
 	}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -52,7 +53,10 @@ type Schema struct {
 	Version1 bool
 	// FirstPixels gives Go's pixels to stored JPEG files too, as version 1 did.
 	FirstPixels bool
-	// InProcess reads Parquet without starting this program again, and so without that reader's limits.
+	// SampleTime is set for a file that may be a stranger's. Whatever its form, that is read by a process with limits on memory and time.
+	// Each reading adds the processor time that it took, so several of one file share the limit.
+	SampleTime *time.Duration
+	// InProcess reads Parquet and samples without starting this program again, and so without that reader's limits.
 	// It is for someone else's program, and a file that is known to have been read within them.
 	InProcess bool
 	// KeepSource fills [Set.Source].

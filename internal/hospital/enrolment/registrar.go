@@ -37,7 +37,9 @@ type registrar struct {
 	samples  sync.Map                       // the files of the listed challenges' public samples, by hash
 	unjoined map[string]*ledger.View        // by challenge
 	compared map[string]*records.Difference // see comparedFolder
-	joined   joinings
+	// slowSamples has the refusal, by challenge, of each sample that has spent its time, so that no later try spends it again.
+	slowSamples sync.Map
+	joined      joinings
 	// approvalHolds has, by challenge, a revision of the hospital's list at which no unlisted team had joined.
 	approvalHolds map[string]uint32
 }

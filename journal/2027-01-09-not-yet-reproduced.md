@@ -23,14 +23,14 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | M3 | What is left of it: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB. | 14, 318 |
 | P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
-| K23, K24 | A member or a hospital can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
+| K24 | A member can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
 | R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |
 | L171 | Floods from a few addresses can starve others. | 39, 143 |
 | W40, L230 | Small faults in `wait` and large archives. | 76, 326 |
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
-| K38, Y10, Y11, Y13, Y14, Y16, Y19, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
+| K38, Y10, Y11, Y13, Y14, Y16, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
 
 ## Checks that became looser after version 2
 

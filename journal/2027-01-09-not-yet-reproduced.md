@@ -14,7 +14,13 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
 | U1, W41 | A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
+| F311, F280 | What is left of them: another model's `--bins` are accepted, and masks that were all cropped from one picture with a fitted palette are read. | 75 |
+| F315 | Seen: `submit` refuses a linear regression if over a fifth of its predictions are below the target's `min`, since `farApart` compares clipped with unclipped numbers. | 333 |
+| F316 | Seen: a zipped set that holds `labels.csv` twice enrols the older one without a word. | 193 |
 | | **Waits** | |
+| F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
+| F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
+| F304 | Seen: a rebuilt member that alone had vouched for a lost report is not whole, and its backups fail, while that tally is pending. | 19 |
 | K15 | Disks that are lost in quick succession can stop the ledger until operators sign. This one has been seen: on nine quiet cores, `bench faults --derail` with seed 693371810 saves nothing for 41 s. Seed 630471701 now holds. Each ran once. | 7, 19 |
 | K14 | What is left of it: after all members move at once, a hospital that is wiped before its next report still retires its challenges, and teams are not told of a retirement. | 7, 20 |
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
@@ -47,4 +53,8 @@ An independent reading found these. Each should be made as strict as it was, or 
 - A member that has left, and restarts, may stop before the others release it.
 - Newcomers' denials may count towards a quorum that lacks a blob.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
-- The Go package may forget handovers between runs, and not check the order of outputs against a sample.
+- The Go package may forget handovers between runs, and not check the order of outputs against a sample. It once sent a reversed survival model.
+- Python's `sample()` may unpack a zipped sample with no limit, and a comparison's interval of each model's HD95 may have no cap.
+- A growth that is approved under rules 2 may complete after the switch without `--expose`.
+- `callRoll` may count an outage of the ledger towards a hospital being gone.
+- Rounding in `ofPairedScores` may make an honest report on a tiny subgroup unprovable.

@@ -17,4 +17,4 @@ Lines are rows if any piece is a class, category, subgroup or number that its co
 A note with such a piece, and as many separators as rows have, is refused, as in version 2.
 
 ## Tests
-`records.TestCategoriesWithSpacesDoNotMakeRowsProse` was seen to fail without the fix.
+`records.TestCategoriesWithSpacesDoNotMakeRowsProse`. It has not been run without the fix.

@@ -17,4 +17,4 @@ A wrong length and NaN are refused. Wherever the model is run on a sample, it is
 A Go program cannot run an unproved model, so there only the length and the values are checked.
 
 ## Tests
-`tallyboard.TestRisksThatCannotBeTheModelsAreRefused` was seen to fail without the fix.
+`tallyboard.TestRisksThatCannotBeTheModelsAreRefused`. It has not been run without the fix.

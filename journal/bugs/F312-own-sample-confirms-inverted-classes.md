@@ -17,4 +17,4 @@ Where a number could be a name or a place, only the challenge's sample can show 
 If that has no true labels, the model must be fitted on the names as text.
 
 ## Tests
-`test_numbers_that_could_be_names_or_places_are_held_against_the_sample` was seen to fail without the fix.
+`test_numbers_that_could_be_names_or_places_are_held_against_the_sample`. It has not been run without the fix.

@@ -17,4 +17,4 @@ A column that has two places among an input's tables is refused, since nothing s
 **Upgrade:** convert again any series that were given as DataFrames or lists of rows.
 
 ## Tests
-`test_a_series_keeps_its_steps_and_its_columns` was seen to fail without the fix.
+`test_a_series_keeps_its_steps_and_its_columns`. It has not been run without the fix.

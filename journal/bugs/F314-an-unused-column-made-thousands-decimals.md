@@ -19,4 +19,4 @@ A column whose every number has three decimals, and is from 1 to 999, is refused
 **Upgrade:** embed again any table between semicolons or tabs that has thousands separators.
 
 ## Tests
-A case of `records.TestCellsAreTheSameHoweverTheTableWasSaved` was seen to fail without the fix.
+A case of `records.TestCellsAreTheSameHoweverTheTableWasSaved`. It has not been run without the fix.

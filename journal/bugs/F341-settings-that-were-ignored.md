@@ -17,4 +17,4 @@ Those zeros are refused, and so is a `max` that the sample's times pass.
 **Upgrade:** leave those settings out of a challenge's file, which gives the terms that it had.
 
 ## Tests
-Each of the new cases in `noise_test.go`, and `challenge.TestAMaxThatTheTimesPassIsNotIgnored`, was seen to fail without the fix.
+The new cases in `noise_test.go`, and `challenge.TestAMaxThatTheTimesPassIsNotIgnored`. They have not been run without the fix.

@@ -20,5 +20,5 @@ A model on arrays that do share their sides must take a validity for each.
 **Upgrade:** a model must take `NAME_valid` for each padded array that it takes.
 
 ## Tests
-`prepare.TestEachPaddedArrayNeedsItsOwnValidity` tries all 15 sets of inputs, and was seen to fail without the check.
+`prepare.TestEachPaddedArrayNeedsItsOwnValidity` tries all 15 sets of inputs. It has not been run without the members' check.
 So was `tallies.TestAModelThatCannotSeeOneInputsPaddingIsRefusedFromVersion3`.

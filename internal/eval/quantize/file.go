@@ -58,13 +58,7 @@ func IntegerFiles(spec *wire.ChallengeSpec, file []byte) [][]byte {
 	if err != nil {
 		return nil
 	}
-	return [][]byte{integer.Bytes(), InVersion2(integer.Bytes(), file)}
-}
-
-// InVersion2 returns what version 2 would have submitted, given today's file and the team's own, from which that was made.
-func InVersion2(submitted, source []byte) []byte {
-	if !stepmodel.IsFile(submitted) || stepmodel.IsFile(source) {
-		return submitted
-	}
-	return stepmodel.WithSalt(submitted, saltOf(source))
+	unbound := *integer
+	unbound.Salt = saltOf(file)
+	return [][]byte{integer.Bytes(), unbound.Bytes()}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -31,11 +30,10 @@ func (l *Loan) Job() Job {
 	return l.job
 }
 
-// Seed waits until the ledger asks for the report, and returns the seed of just those ciphertexts that a proof of inference covers.
-// With that of the rest, the other machine could test guesses at the noise and at who has withdrawn.
+// Seed waits until the ledger asks for the report, and returns the seed of its ciphertexts, which a proof of inference needs.
 func (l *Loan) Seed(ctx context.Context) ([32]byte, error) {
 	_, err := l.owedTask(ctx)
-	return tally.SeedApart(l.seed), err
+	return l.seed, err
 }
 
 func (l *Loan) owedTask(ctx context.Context) (*task, error) {

@@ -1,9 +1,0 @@
-//go:build !linux || !cgo
-
-package trouble
-
-import "time"
-
-func WaitForThreads(time.Duration) {}
-
-func StopOnUnreadablePages() {}

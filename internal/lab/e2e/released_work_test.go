@@ -59,7 +59,8 @@ func TestEveryKindOfPendingWorkOutlastsAnUpgrade(t *testing.T) {
 			pending = append(pending, final.Finalists[0].Tally.String())
 			for _, number := range pending {
 				var status struct{ Score any }
-				if r.askAsOld("status "+number, &status); status.Score != nil {
+				r.askAsOld("status "+number, &status)
+				if status.Score != nil {
 					t.Fatalf("%s was scored before the upgrade", number)
 				}
 			}

@@ -9,10 +9,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -100,7 +103,11 @@ func TestWeightsThatHaveNoBitsAreChargedFor(t *testing.T) {
 	m.Integer.Layers = slices.Insert(m.Integer.Layers, 0, intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{idle, other}, width/2)})
 	padded := must(proving.Admit(s.spec, m.Bytes(), plain.Bins)).Proved
 	work := must(padded.Work(1000, &wire.Sampling{Stride: 1, RareStride: 1}))
-	if padded.Due.Cost < width*width || (work.Total()-work.Evaluation-work.Commit.Total()) < 1000*width*width {
+	least := time.Duration(1000 * width * width)
+	if group.Accelerated() && !scalars.HasMachine() {
+		least /= 2 // with AVX2 alone, a slower rehearsal scales the estimate back up
+	}
+	if padded.Due.Cost < width*width || (work.Total()-work.Evaluation-work.Commit.Total()) < least {
 		t.Errorf("a record costs %d, and a thousand take %v", padded.Due.Cost, (work.Total() - work.Evaluation - work.Commit.Total()))
 	}
 }

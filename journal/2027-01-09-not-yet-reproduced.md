@@ -33,6 +33,26 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
 | K38, Y10, Y11, Y13, Y14, Y16, Y19, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
 
+## Shown on real processes
+
+Independent tests showed these. Most have a fix in the history, with its test and its file in journal/bugs, that is not in the product.
+
+| id | what goes wrong | fix in |
+| --- | --- | --- |
+| F303 | A hospital's witness is written on a timer of 5 s, and not before a report leaves. With its folder on a snapshot and the members on backups, a budget is spent twice. | none |
+| F320, F321, F323 | No memo is posted without a ready seat, a running node ignores a later one, and an old `report = true` overrules one. | `fe56e6e4` |
+| F322, F325 | `allow_outgrown_key = false` waits for a restart. The ids of a set from version 1 are enrolled again. | `fe56e6e4` |
+| F310 to F314, F324 | Wrong scores from ditto marks, risks of any length, inverted classes, scrambled series, thousands and JPEG sets. | `fe56e6e4` |
+| F315 | `farApart` compares clipped with unclipped numbers, and so refuses a regression that often predicts below `min`. | none |
+| F316 | A zipped set that holds `labels.csv` twice enrols the older. | none |
+| F300, F302 | Members split between two reports at the switch of rules. A later final fixes an earlier one's cell with absent hospitals in it. | `8136ff24` |
+| F304 | A rebuilt member that alone had vouched for a lost report is not whole. | `50fe6e00` |
+
+At `fe56e6e4` some submissions were never scored: `make example-survival`, `cli.TestScripts/own-files`, the root package's tests and a Python test failed. The cause is not shown.
+The first suspect is `9d1754b3`, where a report waits for a memo. So everything between `00698690` and that commit was taken out, but for two mended tests.
+That includes fixes of S10, F280 to F282, K5, S285, S310, R91, K19, R240, Q46 and a second charge after an upgrade, and attempts at K9 to K11, K13 and P9.
+`50fe6e00` also has fixes of F270, R10, part of K15, and four of the leads below on recoveries and handovers. Neither it nor `8136ff24` has been through the whole suite.
+
 ## Checks that became looser after version 2
 
 An independent reading found these. Each should be made as strict as it was, or replaced.

@@ -62,6 +62,7 @@ type Entry struct {
 	Model []byte
 	// Risks are the model's risks on some records like the hospitals', such as a validation set. They stay on
 	// this machine. With two classes, scores are counted in bins of risk, and the model loses AUROC unless those suit it.
+	// With several outputs that have bins, give all of one record's in their order, and then the next record's.
 	// Risks may be left out if the challenge has sample data and the model's inference can be proved.
 	Risks []float32
 	// Outputs are the labels that the model's outputs are for, in their order. A challenge with several targets
@@ -79,7 +80,7 @@ func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
 	if err != nil {
 		return nil, exported(err)
 	}
-	return t.send(ctx, e, m.File, bins)
+	return t.send(ctx, e, m.File, bins, e.Model)
 }
 
 // Compare is [Team.Submit] for two models, which are scored on the same patients. The score has only a [Score.Comparison], and is never ranked.
@@ -111,17 +112,17 @@ func (t *Team) Compare(ctx context.Context, first, second Entry) (*Submission, e
 	if err != nil {
 		return nil, exported(badModel(err))
 	}
-	return t.send(ctx, first, pair.File, pair.Bins)
+	return t.send(ctx, first, pair.File, pair.Bins, first.Model, second.Model)
 }
 
 func badModel(err error) error { return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err) }
 
-func (t *Team) send(ctx context.Context, e Entry, file []byte, bins *wire.Bins) (*Submission, error) {
-	status, err := t.client.Send(ctx, t.key, e.Challenge, file, bins, e.Title)
+func (t *Team) send(ctx context.Context, e Entry, file []byte, bins *wire.Bins, sources ...[]byte) (*Submission, error) {
+	status, err := t.client.Send(ctx, t.key, e.Challenge, file, bins, e.Title, sources...)
 	if err != nil {
 		return nil, exported(err)
 	}
-	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: file}, nil
+	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: status.File}, nil
 }
 
 // prepare converts the entry's model, and fits its bins.
@@ -156,7 +157,7 @@ func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, 
 	if err != nil {
 		return nil, err
 	}
-	if err := m.CheckRisksOn(sample); err != nil {
+	if err := m.CheckRisksOn(sample, e.Risks...); err != nil {
 		return nil, badModel(err)
 	}
 	if len(e.Risks) > 0 {

@@ -1,6 +1,7 @@
 package tallyboard
 
 import (
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -46,6 +47,7 @@ func TestAnEntrysRisksPlaceItsBins(t *testing.T) {
 	for i := range 1000 {
 		e.Risks = append(e.Risks, float32(i)/10_000)
 	}
+	e.Risks = append(e.Risks, 1) // so that they span the model's own
 	_, bins, err := team.prepare(t.Context(), e)
 	if among, _ := slices.BinarySearch(must(bins, err).Edges, 0.1); among < len(bins.Edges)*2/3 {
 		t.Errorf("the edges are %v", bins.Edges)
@@ -61,5 +63,20 @@ func TestARawLogitIsRefusedThoughTheEntryHasRisks(t *testing.T) {
 	_, _, err := team.prepare(t.Context(), Entry{Challenge: "mortality", Model: b.Model().Bytes(), Risks: []float32{0.1, 0.4, 0.7}})
 	if wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRisksThatCannotBeTheModelsAreRefused(t *testing.T) {
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	for _, risk := range []float32{0.999, float32(math.NaN())} {
+		e := Entry{Challenge: "mortality", Model: must(os.ReadFile("samples/mortality/linear.onnx")), Risks: slices.Repeat([]float32{0.99, risk}, 400)}
+		if _, _, err := team.prepare(t.Context(), e); wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
+			t.Errorf("%v: got %v", risk, err)
+		}
+	}
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Grid: []float32{0, 9}, Bins: 4}, target.Numbered(2, 4)}}
+	if (&prepare.Model{Spec: spec}).CheckRisks([]float32{0.1, 0.2, 0.3}) == nil {
+		t.Error("three risks were dealt among two outputs")
 	}
 }

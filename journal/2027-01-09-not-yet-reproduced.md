@@ -8,13 +8,19 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K3 | A recovery that a quorum signs can give up saved submissions and shown scores. With a false `--nothing-lost`, a tally can be sealed twice. | 2, 9, 347 |
 | K18 | A member can take many minutes to come back from a lost disk, and is one of the f faults meanwhile. | 19, 350 |
 | | **Privacy** | |
+| F303 | A hospital's witness lags its reports by up to 5 s. If it then goes back to a snapshot with `original` left in place, and the members to backups, a budget can be spent twice. This one has been seen, in two runs of three. | 85 |
 | K12 | A team's integer model is decoded beside the labels, and the hospital believes the child that admits a model. No attack is known. | 44, 46 |
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
-| K5 | What is left of it: only the team's program refuses a model that cannot see one input's padding, so a client of version 2 can still send one. | 700 |
-| F92, U1, W41 | Behind an imputer, a misspelt category only gets a warning. A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
+| U1, W41 | A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
+| F311, F280 | What is left of them: another model's `--bins` are accepted, and masks that were all cropped from one picture with a fitted palette are read. | 75 |
+| F315 | Seen: `submit` refuses a linear regression if over a fifth of its predictions are below the target's `min`, since `farApart` compares clipped with unclipped numbers. | 333 |
+| F316 | Seen: a zipped set that holds `labels.csv` twice enrols the older one without a word. | 193 |
 | | **Waits** | |
+| F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
+| F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
+| F304 | Seen: a rebuilt member that alone had vouched for a lost report is not whole, and its backups fail, while that tally is pending. | 19 |
 | K15 | Disks that are lost in quick succession can stop the ledger until operators sign. This one has been seen: on nine quiet cores, `bench faults --derail` with seed 693371810 saves nothing for 41 s. Seed 630471701 now holds. Each ran once. | 7, 19 |
 | K14 | What is left of it: after all members move at once, a hospital that is wiped before its next report still retires its challenges, and teams are not told of a retirement. | 7, 20 |
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
@@ -23,35 +29,14 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | M3 | What is left of it: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB. | 14, 318 |
 | P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
-| K23, K24 | A member or a hospital can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
-| R240 | CSV and `.npz` samples have no limit on time, and are not read in a confined process. Since F27, the Go package reads a Parquet sample in its user's process. | 113, 313 |
-| K19 | A machine with no thread to give ends a node. | 22 |
+| K24 | A member can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
+| R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |
 | L171 | Floods from a few addresses can starve others. | 39, 143 |
 | W40, L230 | Small faults in `wait` and large archives. | 76, 326 |
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
-| K38, Y10, Y11, Y13, Y14, Y16, Y19, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
-
-## Shown on real processes
-
-Independent tests showed these. Most have a fix in the history, with its test and its file in journal/bugs, that is not in the product.
-
-| id | what goes wrong | fix in |
-| --- | --- | --- |
-| F303 | A hospital's witness is written on a timer of 5 s, and not before a report leaves. With its folder on a snapshot and the members on backups, a budget is spent twice. | none |
-| F320, F321, F323 | No memo is posted without a ready seat, a running node ignores a later one, and an old `report = true` overrules one. | `fe56e6e4` |
-| F322, F325 | `allow_outgrown_key = false` waits for a restart. The ids of a set from version 1 are enrolled again. | `fe56e6e4` |
-| F310 to F314, F324 | Wrong scores from ditto marks, risks of any length, inverted classes, scrambled series, thousands and JPEG sets. | `fe56e6e4` |
-| F315 | `farApart` compares clipped with unclipped numbers, and so refuses a regression that often predicts below `min`. | none |
-| F316 | A zipped set that holds `labels.csv` twice enrols the older. | none |
-| F300, F302 | Members split between two reports at the switch of rules. A later final fixes an earlier one's cell with absent hospitals in it. | `8136ff24` |
-| F304 | A rebuilt member that alone had vouched for a lost report is not whole. | `50fe6e00` |
-
-At `fe56e6e4` some submissions were never scored: `make example-survival`, `cli.TestScripts/own-files`, the root package's tests and a Python test failed. The cause is not shown.
-The first suspect is `9d1754b3`, where a report waits for a memo. So everything between `00698690` and that commit was taken out, but for two mended tests.
-That includes fixes of S10, F280 to F282, K5, S285, S310, R91, K19, R240, Q46 and a second charge after an upgrade, and attempts at K9 to K11, K13 and P9.
-`50fe6e00` also has fixes of F270, R10, part of K15, and four of the leads below on recoveries and handovers. Neither it nor `8136ff24` has been through the whole suite.
+| K38, Y10, Y11, Y13, Y14, Y16, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
 
 ## Checks that became looser after version 2
 
@@ -63,12 +48,13 @@ An independent reading found these. Each should be made as strict as it was, or 
 ## Leads from independent tests
 
 - A plan's `--nothing-lost` may ignore members' witnesses, and a rollback across a large growth may silence members while `recover` finds nothing to do.
-- `patients.convert` drops an empty item from a stack without a word. GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
+- GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.
 - A member that has left, and restarts, may stop before the others release it.
 - Newcomers' denials may count towards a quorum that lacks a blob.
-- One bad sector in `audit.log` may block audits of all later reports.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
-- `noise.delta = 0` becomes 10⁻⁶ without a word, and a target of time may ignore `max`.
-- The Go package may forget handovers between runs, and not check the order of outputs against a sample.
-- Frozen sets that overlap can serve in turn, and a worker is given the whole seed of a report's ciphertexts.
+- The Go package may forget handovers between runs, and not check the order of outputs against a sample. It once sent a reversed survival model.
+- Python's `sample()` may unpack a zipped sample with no limit, and a comparison's interval of each model's HD95 may have no cap.
+- A growth that is approved under rules 2 may complete after the switch without `--expose`.
+- `callRoll` may count an outage of the ledger towards a hospital being gone.
+- Rounding in `ofPairedScores` may make an honest report on a tiny subgroup unprovable.

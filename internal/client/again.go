@@ -7,11 +7,74 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
+
+// A form is a file and its bins, as one version submitted a team's model.
+type form struct {
+	file []byte
+	bins *wire.Bins
+}
+
+// earlierForms returns the other forms that a consortium can hold of the same work, given the version under which it was founded.
+func earlierForms(founded uint32, today form, sources [][]byte) (forms []form) {
+	parts := pairfile.Split(today.file)
+	if founded >= 3 || len(parts) != len(sources) || !proving.IsInteger(today.file) {
+		return nil
+	}
+	file := quantize.InVersion2(parts[0], sources[0])
+	if len(parts) > 1 {
+		file = pairfile.Join(file, quantize.InVersion2(parts[1], sources[1]))
+	}
+	if bytes.Equal(file, today.file) {
+		return nil
+	}
+	forms = append(forms, form{file, today.bins})
+	if founded <= 1 && len(parts) == 1 { // version 1 sent the ONNX file itself, and had no cuts
+		forms = append(forms, form{sources[0], &wire.Bins{Edges: today.bins.GetEdges(), Risks: today.bins.GetRisks()}})
+	}
+	return forms
+}
+
+// asSentBefore returns the form in which an earlier version saved the same work for the team, or else today's.
+// Members cannot tell that two forms are one model, since that takes the team's own file.
+func (c *Client) asSentBefore(ctx context.Context, key *identity.Key, challenge string, today form, sources [][]byte) (form, error) {
+	forms := earlierForms(c.trust.Genesis.Rules, today, sources)
+	if len(forms) == 0 {
+		return today, nil
+	}
+	spec, err := c.anyTerms(ctx, challenge)
+	if err != nil {
+		return today, err
+	}
+	team, err := lookUpFact(ctx, c, &wire.Query{About: &wire.Query_Team{Team: key.Public()}}, func(v *ledger.View) (*wire.Team, error) { return v.Team(key.Public()) })
+	if err != nil {
+		return today, err
+	}
+	for _, old := range forms {
+		submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(old.file), Bins: old.bins}
+		for i, author := range slices.Concat([][]byte{key.Public()}, team.FormerKeys) {
+			id := ledger.SubmissionID(c.trust.ID, author, submission)
+			t, err := lookUpFact(ctx, c, aboutSubmission(id), func(v *ledger.View) (*wire.Tally, error) { return v.Submission(id) })
+			if err == nil && (i == 0 || t.Dropped == nil) { // a new key may send again what was set aside
+				return old, nil
+			}
+			if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+				return today, err
+			}
+		}
+		if earlier, err := c.withSameBoardBins(ctx, key, spec, submission); earlier != nil || err != nil {
+			return old, err
+		}
+	}
+	return today, nil
+}
 
 // withSameBoardBins returns the team's latest submission of the same file with the same bins on the leaderboard, or nil.
 // A score shows only those, so a model that is sent again with them has other bins for the final, and another id.

@@ -51,6 +51,8 @@ type Status struct {
 	// Allowance does not show a later revocation, as [Client.Allowance] does.
 	ledger.Allowance
 
+	// File is what the submission names by its hash. Only [Client.Send] sets it.
+	File []byte `json:"-"`
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
 	// Entrant is the tally that goes to the challenge's final for being the team's latest. It is 0 if there is no final, or the team has chosen.
@@ -58,11 +60,11 @@ type Status struct {
 	// KeptOut is as in [ledger.Status].
 	KeptOut wire.Grounds `json:"-"`
 
-	at      mark         // the checkpoint that proves it
-	grounds wire.Grounds // on which it was set aside
-	cohort  []uint32     // its seats, once it is sealed
-	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
-	counts  []uint64     // once they are published
+	at      mark     // the checkpoint that proves it
+	dropped error    // why it will never be scored
+	cohort  []uint32 // its seats, once it is sealed
+	sealed  [][]byte // the hashes of the cohort's reports, once there is one
+	counts  []uint64 // once they are published
 }
 
 // Submit is [Client.SubmitWithBins] with the bins waived, so that the score has no figure that needs them.
@@ -81,13 +83,14 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 		return c.Send(ctx, team, challenge, model, bins, title)
 	}
 	// What the members would refuse is sent as it is, since theirs is the verdict that counts.
-	m, flaw := prepare.Convert(terms, model)
+	source := model
+	m, flaw := prepare.Convert(terms, source)
 	if flaw == nil {
 		if complete, err := m.Complete(bins); err == nil {
 			model, bins = m.File, complete
 		}
 	}
-	status, err := c.Send(ctx, team, challenge, model, bins, title)
+	status, err := c.Send(ctx, team, challenge, model, bins, title, source)
 	if flaw != nil && wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", flaw) // they cannot say why it has no integer model
 	}
@@ -96,13 +99,27 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 
 // Send signs a file and its bins, as package prepare gives them, with a team's key, and returns once a state proof shows
 // that they are saved. Sending both to the same challenge again is harmless, and takes no more quota.
-func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
+// The sources are the team's own files, of which it was made. They find the same work if an earlier version has sent it.
+func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string, sources ...[]byte) (*Status, error) {
 	if err := errors.Join(identity.CheckName(challenge), ledger.CheckTitle(title)); err != nil {
 		return nil, err
 	}
 	if len(model) > ledger.MaxModelBytes {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", ledger.MaxModelBytes)
 	}
+	sent, err := c.asSentBefore(ctx, team, challenge, form{model, bins}, sources)
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.sendAsItIs(ctx, team, challenge, sent.file, sent.bins, title)
+	if err != nil {
+		return nil, err
+	}
+	status.File = sent.file
+	return status, nil
+}
+
+func (c *Client) sendAsItIs(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
 	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Bins: bins, Title: title, Day: ledger.Day(time.Now().UnixMilli())}
 	id := ledger.SubmissionID(c.trust.ID, team.Public(), submission)
 	ctx, cancel := context.WithCancel(ctx)
@@ -205,13 +222,8 @@ func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequ
 		})
 }
 
-// Err returns a refusal if the submission was set aside or is a second score that was given up, and so will never be scored.
-func (s *Status) Err() error {
-	if s.Stage != ledger.SetAside && s.Stage != ledger.Dropped {
-		return nil
-	}
-	return ledger.WasSetAside(s.Tally, s.grounds)
-}
+// Err returns a refusal if the submission was set aside or given up, and so will never be scored.
+func (s *Status) Err() error { return s.dropped }
 
 // Status returns where a submission stands, by its id.
 func (c *Client) Status(ctx context.Context, id []byte) (*Status, error) {
@@ -296,7 +308,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Previous:     t.Previous,
 		KeptOut:      s.KeptOut,
 		at:           markOf(v.At()),
-		grounds:      t.Grounds,
+		dropped:      ledger.WasDropped(t),
 		cohort:       t.Seal.GetCohort(),
 		sealed:       t.Seal.GetReports(),
 		counts:       t.Result.GetCounts(),

@@ -106,7 +106,7 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	}
 	layout := ledger.ShapeOf(form.Spec, t)
 	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
-	counts = form.Plaintext(counts, form.Noise(r.site.Key, counts))
+	counts = form.Plaintext(counts, form.Noise(set.NoiseKey(t), counts))
 	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err
 	}
@@ -241,6 +241,7 @@ func checkReport(form *ledger.Form, blob []byte, kept *auditlog.Record, counts [
 	if !kept.Apart {
 		sent.Statement.Apart = 0
 	}
+	sent.Statement.SplitsSeed = kept.SplitsSeed
 	encrypts := func(counts []uint64) bool {
 		return form.Key.Encrypts(sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed))
 	}

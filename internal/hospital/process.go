@@ -7,11 +7,13 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/host/trouble"
 )
 
 // FitProcess sets Go's runtime up for a process that is only this hospital. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess(cfg *settings.Config) {
+	trouble.WaitForThreads(trouble.NodesPatience)
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.Threads())
 	}

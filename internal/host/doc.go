@@ -12,5 +12,6 @@
 //	original  tells the data folder that a node left from a copy of it
 //	textfile  reads text that may begin with a byte order mark
 //	progress  lets long work say how far it has come
+//	trouble   waits for a thread that is refused, and stops a process whose disk fails under a mapping
 //	wait      rests, backs off and wakes goroutines
 package host

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -45,8 +46,14 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 	if len(working.Overruns)+len(working.Failures) > MaxClaims {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a sign of life may claim %d overruns; claim the rest in the next", MaxClaims)
 	}
+	if len(working.Retired) > len(hospital.Duties) || slices.ContainsFunc(working.Retired, func(name string) bool { return identity.CheckName(name) != nil }) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital can retire only the challenges in which it has enrolled")
+	}
 	if len(working.Memo) == MemoBytes {
 		hospital.Memo = working.Memo
+		for _, duty := range hospital.Duties {
+			duty.Retired = slices.Contains(working.Retired, ChallengeOf(duty.Panel))
+		}
 	} else if len(working.Memo) > 0 {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital's memo has %d bytes", MemoBytes)
 	}

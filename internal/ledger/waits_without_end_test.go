@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,6 +37,24 @@ func TestASubmissionThatKHospitalsClaimComesToAnEnd(t *testing.T) {
 	}
 	if why := stillWaits(5); why != "" {
 		t.Error("with five claims,", why)
+	}
+}
+
+func TestAStatusNamesTheHospitalsThatHoldAScore(t *testing.T) {
+	s := newStage(6, nil)
+	say := func(retired ...string) {
+		working := &wire.Working{SeenHeight: s.At.Height, Memo: make([]byte, ledger.MemoBytes), Retired: retired}
+		s.Accept(s.Entry("h5", &wire.Entry{Step: &wire.Entry_Working{Working: working}}))
+	}
+	say("sepsis")
+	number := s.saveWithout(6, 5)
+	s.wait(15*time.Second, nil)
+	if held := s.status(number).Held; !strings.Contains(held, "operators of h5; this challenge is retired at h5") {
+		t.Error(held)
+	}
+	say()
+	if held := s.status(number).Held; !strings.HasSuffix(held, "operators of h5") {
+		t.Error(held)
 	}
 }
 

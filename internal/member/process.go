@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/host/trouble"
 )
 
 // These are sixteenths of the bound on memory. The capacity is for all that others can make a member hold. The ceiling is for that, the member's
@@ -37,6 +38,7 @@ func ShareOfCores(members int) uint32 { return uint32(max((machineCores+members-
 // FitProcess sets Go's runtime up for a process that is only a member. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess(cfg *Config) {
+	trouble.WaitForThreads(trouble.NodesPatience)
 	// The batch verifier's threads come on top, so that it is the kernel that shares the cores out.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cfg.usableCores())

@@ -16,9 +16,9 @@ A salt was always any bytes, so the format and the members are unchanged. A trai
 A file of version 2 names no terms. It is sent only to a challenge whose board already has it, or by force. `model check` and `model export` may have no ledger to ask, and warn. Old receipts verify with the old file or its ONNX file.
 
 ## Cost
-The salt's secret has 128 bits, and not 256. An ONNX file gives another hash than in version 2.
+The salt's secret has 128 bits, and not 256. An ONNX file gives another hash than in version 2, and [still counts once](F330-an-upgrade-charges-a-model-again.md).
 
-**Upgrade:** a proved model that version 2 sent is a new submission if its ONNX file or fitted model is sent again. Its kept `.model` file is still the same one, and needs `--force` where it has no score yet.
+**Upgrade:** a `.model` file that version 2 kept needs `--force` where it has no score yet.
 
 ## Tests
 `prepare.TestAKeptModelFitsOnlyItsOwnTerms` was seen to fail without the check. `prepare.TestAFileOfVersion2IsInDoubtAndStillStandsForItsSubmission` covers old files.

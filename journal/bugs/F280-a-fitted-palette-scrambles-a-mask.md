@@ -1,6 +1,6 @@
 # F280: a colour mask with a fitted palette gets the wrong labels
 
-**Status:** open. A colour mask that is saved with a fitted palette can get the wrong labels, and so a wrong Dice. Save masks as grey images or arrays of labels.
+**Status:** fixed
 
 **Found by:** an independent attempt to break the fix of F90.
 
@@ -11,7 +11,13 @@ Masks in black, red and green were saved with Pillow's adaptive palette. A perfe
 A mask's indices are taken as its labels, unless black or white is out of place.
 
 ## Fix
-None has been tried. A column whose files give one index different colours could be refused, or every mask with a palette, as before.
+A node and the converter judge a column's files together. No index may have two colours. Agreement is not enough, since fitting gives the same wrong order to like pictures: some palette must also have a colour that its file does not use, which fitting never leaves.
+Black and one colour are read only for a target of two labels. The converter does not know the labels, so it marks such files by their names, and the node decides.
+
+## Cost
+A chosen palette with no spare colour in any file is byte for byte a fitted one, and is refused. Pictures that were all cut from one fitted picture are likewise the same as chosen ones, and are read.
+
+**Upgrade:** convert masks again that are PNG files with a palette. If they are refused, save their labels as grey levels or arrays.
 
 ## Tests
-`test_masks_whose_palettes_give_one_index_other_colours_are_refused` is marked.
+`test_indices_are_labels_only_if_no_palette_can_have_been_fitted` holds both readers to eleven columns, and was seen to fail without the fix.

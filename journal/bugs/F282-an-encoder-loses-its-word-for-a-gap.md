@@ -1,6 +1,6 @@
 # F282: an encoder still loses an unusual word for a gap
 
-**Status:** open. From Python, a model that was fitted with an unusual word for a missing category can be scored too low with no warning. Fit it with the gaps left empty.
+**Status:** fixed
 
 **Found by:** an independent attempt to break the fix of F92.
 
@@ -11,7 +11,11 @@ After `fillna("UNKNOWN")`, AUROC was 0.947 for 0.976, with no warning. Behind an
 `_tables._learn` knows a fixed list of such words, and an imputer turns its refusal off.
 
 ## Fix
-None has been tried.
+More of the usual words for a gap are known, and so is an imputer's own `missing_values`. No list can hold them all, so any other word that only the model knows is tried on the samples in place of each gap, and of each category that the model lacks, behind an imputer too.
+The model is refused if that would raise its R², or the correlation of its ranks with the truths, by over 0.005. Without labels, and for CatBoost, which keeps only hashes, it is refused if over 2% of the records are concerned. `to_onnx` has no sample, and refuses.
+
+## Cost
+A model whose word really is another category can be refused, and then needs `force=True`.
 
 ## Tests
-`test_an_unusual_word_for_a_gap_is_not_lost` is marked.
+`test_an_unusual_word_for_a_gap_is_not_lost` was seen to fail without the fix.

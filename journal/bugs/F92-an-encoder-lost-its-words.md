@@ -11,7 +11,7 @@ An AUROC of 0.944 was published for 0.976.
 A word that only the model knew was ignored, on both sides of the check.
 
 ## Fix
-A usual word for a gap stands for gaps. A model that knows another word and lacks one of the challenge's is refused. Behind an imputer that remains a warning, and an unusual word for a gap is still not recognised.
+A usual word for a gap stands for gaps. Any other word of the model's own is judged as [F282](F282-an-encoder-loses-its-word-for-a-gap.md) says, behind an imputer too.
 
 ## Cost
 Such a model must be fitted again.

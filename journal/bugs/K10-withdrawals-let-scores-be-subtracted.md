@@ -15,5 +15,16 @@ None is possible while both of those are promised: the difference of the two exp
 Noise that hid a hundred patients as well as it hides one would be a hundred times as wide. The organiser's remedy is a small `withdrawals`, and the template has 10.
 That a patient really asked cannot be proved either, since only the hospital knows its patients.
 
+## The attempt
+Noise that grows with the number who may withdraw was simulated, as Gaussian noise on one count. One team of twenty spent its part of ρ = 1 on a score before and one after, 100,000 times, on a true accuracy of about 0.8.
+
+| withdrew | noise on a count | median error of their accuracy |
+| --- | --- | --- |
+| 10 | 4.5, as today | 0.20 |
+| 100 | 4.5, as today | 0.04 |
+| 100 | 447 | 0.27 |
+
+That hides them, but a count over 10,000 records is then off by 4.5 points of accuracy in that team's only two scores. It was not kept.
+
 ## Tests
 `enrolment.TestOneTeamInTwentyCannotMeasureAModelOnThePatientsWhoWithdrew` works the bound out from the default budget, and is expected to fail.

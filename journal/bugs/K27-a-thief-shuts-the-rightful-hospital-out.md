@@ -8,7 +8,11 @@
 A real client left a request with four real inboxes, and two of those were then emptied. A thief was refused, but those two kept its request. The rightful hospital's next request was refused too. Nobody was admitted.
 
 ## Cause
-Each member binds a code to the first key that it sees, and a client believes f+1 refusals. No fix has been tried.
+Each member binds a code to the first key that it sees, and a client believes f+1 refusals.
+
+## Why no fix is possible
+In the test two members hold each key's request, and admission takes more. Both keys have the whole code, and nothing else about either is known. The same state arises if the thief came first, so whatever lets the rightful key through would let that thief through.
+Either way some member's code would serve a second key, which promise 523 rules out. The inviter cannot break the tie, since it may be one of those that lacked the request. The refusal says to ask for a new code.
 
 ## Tests
 Marked as expected to fail: `client.TestAThiefThatComesSecondDoesNotShutTheRightfulHospitalOut`.

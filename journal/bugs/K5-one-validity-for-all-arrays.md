@@ -12,7 +12,7 @@ Any one validity was taken for all arrays, though nothing makes two arrays share
 
 ## Fix
 `prepare.Convert` refuses a model unless each padded array that it takes comes with its own. Promise 700 has its first words again.
-Members and hospitals admit as before, so what version 2 saved is still scored, and both versions agree. A team that sends with version 2's program is therefore not stopped.
+From version 3 of the rules, members refuse it too, unless it is saved already. Hospitals admit as before, so what version 2 saved is still scored.
 
 ## Cost
 A model on arrays that do share their sides must take a validity for each.
@@ -20,4 +20,5 @@ A model on arrays that do share their sides must take a validity for each.
 **Upgrade:** a model must take `NAME_valid` for each padded array that it takes.
 
 ## Tests
-`prepare.TestEachPaddedArrayNeedsItsOwnValidity` tries all 15 sets of inputs, and was seen to fail without the check.
+`prepare.TestEachPaddedArrayNeedsItsOwnValidity` tries all 15 sets of inputs. It has not been run without the members' check.
+So was `tallies.TestAModelThatCannotSeeOneInputsPaddingIsRefusedFromVersion3`.

@@ -17,6 +17,18 @@ It needs about 7√n doubled rows beside n single ones. Fewer cannot be told fro
 ## Cost
 One more pass over a new set. `allow_look_alike_records` overrules it.
 
+## The attempt
+A prototype refused a set with more pairs of equal rows than independent columns would give, by five standard deviations and three. It ran on 200 drawn tables of each kind, with 1,000 rows of age, sex and eight tests.
+
+| table | refused |
+| --- | --- |
+| all different patients | 0 |
+| ten of them twice | 200 |
+| all different, and 5% had no tests | 176 |
+| all different, and 10% had no tests | 200 |
+
+So it finds a few doubles only by refusing ordinary tables, and was not kept. No check is exact: one patient twice, and two patients with the same values, are the same file.
+
 ## Tests
 `enrolment.TestATableThatWasExportedTwiceIsRefused` and `records.TestDoublesAreFoundAndChanceIsNotTakenForThem`. `enrolment.TestAFewPatientsUnderTwoIDsAreRefused` is expected to fail.
 

@@ -11,7 +11,7 @@ After the upgrade to version 2, five honest hospitals failed audits that they ha
 Version 2 decodes JPEG as Pillow does. A set of large images commits to its files and not to their pixels, so its commitment could not say which decoder it had.
 
 ## Fix
-The board says so, and outlasts any disk: a set that a score of version 1 covers keeps that version's pixels. An audit that fails on large images tries the other decoder too, so reports that version 2 made on such a set still pass.
+The board says so, and outlasts any disk: a set that a score of version 1 covers keeps that version's pixels ([F324](F324-a-restart-changes-a-frozen-jpeg-set.md) says which scores count). An audit that fails on large images tries the other decoder too, so reports that version 2 made on such a set still pass.
 
 ## Cost
 A node reads that challenge's board once as it loads the set, and a false report on large images takes two runs to audit.

@@ -17,6 +17,18 @@ The check is a simple classifier. It can miss a difference, and needs the challe
 
 A rehearsal now says which hospitals would refuse, and which coarser scales would cure that: see [the journal](../2027-01-08-rehearsed-refusals.md).
 
+## The attempt
+A prototype mapped each column by rank onto the sample's values. Sites and the sample had 4,000 drawn records of eight related columns. Boosted trees told each site from the sample, and a logistic model from the sample was scored there.
+
+| site | AUROC of telling it, before and after | the model's accuracy, before and after |
+| --- | --- | --- |
+| like the sample | 0.48, 0.44 | 0.796, 0.795 |
+| one column in other units | 0.97, 0.45 | 0.730, 0.786 |
+| one column written as 0 | 1.00, 0.69 | 0.786, 0.784 |
+| sicker patients | 0.72, 0.45 | 0.776, 0.622 |
+
+The quirk that showed this bug is still recognised, and an honest site's result is wrong by 15 points. It was not kept.
+
 ## Tests
 `e2e.TestAModelThatRecognisesAHospitalCannotReadItsAccuracy` is expected to fail. `e2e.TestAHospitalIsToldItsExposureAndKeepsToItsLimits` covers the refusal.
 
@@ -31,7 +43,7 @@ Tests that changed:
 A hospital whose patients differ much from the sample's must now say so before it can enrol.
 
 ## What was tried and failed
-Nothing was built, for the reason above. Mapping each column by rank onto the sample's values was worked through. It leaves the dependence between columns as it was, so a model can still tell a hospital by that.
+Mapping by rank leaves the dependence between columns as it was, so a model can still tell a hospital by that.
 It also changes the records, so a score would no longer be the model's on the hospital's patients. Training has the same guard, and the same gap: see [J2](J2-a-job-publishes-a-hospitals-outcomes.md).
 
 ## Attempts to break the fix

@@ -25,8 +25,7 @@ The case was run again, on cores so busy that the reader had a third of one. The
 In another run it stopped as quickly in the middle of the reading. Those runs are not kept, since they take minutes.
 
 ## Cost
-While such a challenge is listed and refused, each try takes a core that long again, and a change of the settings waits for it. Since [T4](T4-a-zipped-sample-takes-hours.md), a team's command ends at its `--timeout`, whatever the sample's form.
-A file that spends nearly all that time and then fails in another way is read twice.
+Such a sample takes a core that long once for each command or start of the node, which then remembers the refusal. Since [T4](T4-a-zipped-sample-takes-hours.md), a team's command ends at its `--timeout`, whatever the sample's form.
 
 An honest sample can be refused if it all but fills its 128 MiB. Ten were read on very busy cores, each of 30 or 32 million cells in under 2 MiB. Seven took 3 to 16 s, and two were refused by the older bound on memory.
 One, of 2,000 columns of text, was refused for time.
@@ -42,3 +41,11 @@ By its author, with those files. A hostile reading then found no bug that it bro
   The reader outlives the hospital for up to its 67 s, and holds none of its files or locks.
 - The reader's time includes its collector's, so a sample near the limit may pass at one hospital and not at another. Honest samples were not timed again.
 - Neither test depends on the clock: one counts processor time, with a hundredfold margin, and the other's context has ended before the call.
+
+## Every form in one reader
+CSV and `.npz` had no limit on time, and they and `.zip` were read in the caller's process. Every sample that is one file now goes through Parquet's reader, and decoded images come back through its pipe.
+The readings of one sample, with and without labels, share the 67 s. A refusal names its limit. The reader has limits, and no seccomp filter.
+
+That costs a process, about 10 ms, for each reading, and twice the scratch disk while images are handed over. The Go package still starts no reader ([F27](F27-go-runs-the-users-program-again.md)).
+
+`records.TestEveryFormOfSampleIsReadWholeUnderOneLimitOnTime` and `records.TestTheRefusalOfALargeSampleNamesTheLimit` show it. That a node remembers a refusal has no test.

@@ -27,7 +27,7 @@ The classes were listed anew for each wrong label, and the header was searched a
 Each was seen to fail without its fix. The largest files of the first and last rows then took 1.5 s and 0.9 s, and the file of the second was refused at once.
 
 ## Cost
-Those refusals are of a hospital's own file too. These formats still have no limit on time. By the same sums, padded labels can take 25 s, tiny normal doubles up to a minute,
+Those refusals are of a hospital's own file too. These formats have since been given the limit of R240. By the same sums, padded labels can take 25 s, tiny normal doubles up to a minute,
 and subnormal numbers in CSV 13 s. That is of the order of what Parquet is allowed.
 
 ## What was tried and failed

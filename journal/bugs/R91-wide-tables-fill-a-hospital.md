@@ -1,6 +1,6 @@
 # R91: a large table and a heavy model take a hospital past 1 GiB
 
-**Status:** open. If the disk fails while a hospital reads a large table from its data folder, the process that reads it crashes.
+**Status:** fixed
 
 **Found by:** an attempt to break the fix of R43.
 
@@ -61,6 +61,10 @@ The reader of a wide Parquet file came on top of a heavy model, if the operator 
 
 **An independent check of the changed test** found it as strict as before. It lost only its mark, and has the same records, seed, forest and limit.
 
-## What is still open
-The fault in the title was fixed in pass 2. A table's file was cut short under its mapping, which gives the same signal as a page that cannot be read. Counting on it ended the process with SIGBUS. No real disk was made to fail.
-`recordset.TestATableThatCannotBeReadGivesAnErrorAndNoCrash` shows it, and is marked as expected to fail.
+## A disk that fails under the mapping
+A table's file was cut short under its mapping, which gives the same signal as a page that cannot be read. Counting on it crashed the process with SIGBUS. No real disk was made to fail.
+
+A node, worker or command now says that the disk has failed, and exits with status 1. Its next start makes the copy again. The exit is from the signal's handler, so it covers every reader, and leaves the folder as a kill would.
+To return an error, every goroutine that reads a set would have to recover from the fault. To go on with a page of zeros could hide an overlap of two sets. A prover's end was already an error that its node tries again.
+
+`recordset.TestATableThatCannotBeReadStopsTheProcessInPlainWords` replaces the marked test. It has the same fault, and asks for that stop where the other asked for an error.

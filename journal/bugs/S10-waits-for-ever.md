@@ -1,6 +1,6 @@
 # S10: a postponed finalist, a tally without its coin, or a dead panel waited for ever, and quota was still taken
 
-**Status:** open. If a final is sealed without a model that some hospitals could not finish, and one of those is then revoked, that model never gets a rank; its status says so.
+**Status:** fixed
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -15,9 +15,12 @@ A revocation deleted counted reports everywhere. Nothing ended a second score. S
 A revocation leaves a sealed final's counted reports alone. Such a second score is [dropped](S4-second-scores.md). A panel with cells and no cohort refuses submissions, which then take no quota.
 What it has saved says that it waits for K new hospitals. A first score that needs a hospital without a coin waits, as for any that is silent.
 
+A postponed finalist that a revoked hospital of the cohort had not finished can have no rank, as is shown below. From version 3 the rules drop it, also at the switch.
+A wait for it then ends with the reason, no hospital owes it, its budget is freed, and its challenge is no longer running. The audit allows that only beside a finalist that is sealed over a revoked hospital.
+
 ## Tests
 Seen to fail first: `APostponedFinalistOutlastsARevocation` and `AFinalistIsScoredThoughAHospitalIsRevokedWhileItIsPostponed`. `revocation.txt` has the refusal.
-Still marked: `APostponedFinalistOutlastsAHospitalThatHadNotFinishedIt`.
+`AFinalistThatCanNeverBeRankedIsGivenUp` replaces a marked test that asked for a seal, which promise 65 forbids. The mixed simulation no longer excuses such a wait.
 
 Tests that changed: the simulation allows a revoked hospital's counted report on a postponed finalist, and now requires such a finalist to be sealed.
 
@@ -38,7 +41,7 @@ No rule can give that finalist a rank:
 Only step 2 is a choice. Without it, one team stalls the final for all the others until operators act. With it, the loss is one finalist's, and takes both a model that hospitals could not finish and a revocation.
 
 ## Attempts to break the fix
-A hostile reading of revocations during a final, and of the refusal, found nothing beyond the open case. The simulation and `mixed` excuse only a finalist that a revoked hospital of the cohort had not finished.
+A hostile reading of revocations during a final, and of the refusal, found nothing beyond the open case.
 
 An independent review checked the argument above, by reading only, and looked for a way round each step. Step 2 cannot choose C among those who finished X, since they are fewer than K, and h can be any of the others.
 Keeping the other finalists' reports for a second sum does not help step 4: the rule against subtraction refuses that sum whenever C has fewer than 2K hospitals, whatever is kept.

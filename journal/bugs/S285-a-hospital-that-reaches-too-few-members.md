@@ -1,6 +1,6 @@
 # S285: a hospital that reaches eight members of twelve holds up every score
 
-**Status:** open. If a hospital reaches exactly a quorum and one of those members withholds its share of the coin, scores can wait for the stall time.
+**Status:** fixed
 
 **Found by:** the outside check, with 12 members, 15 hospitals and proofs.
 
@@ -41,6 +41,8 @@ Two independent readings found the cost above, and a race: after a pause of the 
 
 By reading, two cases still cost up to the stall time. One of exactly nine members in reach may answer pings and withhold its share. Or every cut link may break in the middle of a request, which its member takes to be arriving.
 
-## What is still open
-The fault in the title was fixed in version 2. A hospital had real streams to three members of four, which answered only pings. A task that was set to wait for its coin did not count as stuck within 5 s. The test tosses no coin, and measures no score's wait.
-`coordinator.TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck` shows it, and is marked as expected to fail.
+## A share that is withheld
+A hospital that reached a bare quorum, of which one gave no good share, did not count as stuck. It now does after two rounds of asking, if more than f members have given shares and it lacks no more than it has members out of reach.
+By its timers, that costs a score about 12 s in place of the stall time. One round would be quicker, but with f members down, a member that is only busy could then have hospitals left out.
+
+It was not run on real nodes. `coordinator.TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck` now says how many shares came, since a hospital that has none may only be waiting for a slow ledger.

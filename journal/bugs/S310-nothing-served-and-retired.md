@@ -1,6 +1,6 @@
 # S310: a hospital that has served nothing retires a new challenge after a fork
 
-**Status:** open. After a fork, a hospital whose folder is from version 1 and never served anything refuses a new challenge as retired, until its operator adds `report = true`.
+**Status:** fixed
 
 **Found by:** the outside check, whose *signed-loss* fails on it with seed 6001.
 
@@ -18,6 +18,6 @@ That also closes a gap. A new folder that had served one challenge was trusted f
 ## Tests
 `e2e.TestAHospitalThatHasServedNothingRetiresNothingWhenItFollowsAFork` has lost its mark, and is otherwise unchanged. `history.TestAForkRetiresWhatWasReportedOnBeforeTheFolderWasUsed` is new.
 
-## What is still open
-The fault in the title was fixed, but for a folder from version 1 that has never served anything. A folder that is already stamped never gets `earlier`, so it is doubted once `seen` is deleted. The test makes such a folder by hand and hands it the restore. With `earlier`, nothing is retired.
-`history.TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge` shows it, and is marked as expected to fail.
+## A folder from version 1
+One that was already stamped never got `earlier`, so it was doubted once `seen` was deleted. The node now gives it that at its first reading of the ledger, which must come before the fork.
+`history.TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge` has lost its mark.

@@ -39,3 +39,7 @@ The changed tests are as strict.
 The fault in the title was fixed in pass 1. One of ten hospitals claimed an overrun on one team's second score, and reported on all else. After a week of the ledger's time, most of it in jumps of a day, that team shared no cohort with the other. Without the lie it did.
 A hospital that withheld eight second scores of one team's unproved models did not hold up another team's. Proved models were not tried.
 `ledger.TestOneHospitalCannotKeepATeamRankedApart` shows it, and is marked as expected to fail.
+
+The status of such a second score now says who can end its wait: the hospital's operator, or the members by revoking it.
+No rule can do so for an unproved model. The ledger sees the same entries whether the hospital lies, or the team built a model that fails there. To rank that team with the others, every team would have to move to a cohort without the hospital.
+In the second case that leaves a healthy hospital out at one team's wish, against promises 14 and 102. Proved models are not covered by this argument, and no fix was tried for them.

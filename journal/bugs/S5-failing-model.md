@@ -40,3 +40,8 @@ and makes its hospital absent ([S57](S57-failing-proved-model.md)).
 ## What is still open
 The fault in the title was fixed in pass 1. Five of ten hospitals claimed an overrun, and the other five reported. The tally still collected after a week of the ledger's time, most of it in jumps of a day. With four claims it did not.
 `ledger.TestASubmissionThatKHospitalsClaimComesToAnEnd` shows it, and is marked as expected to fail.
+
+Its status now gives the command with which the members end that wait (`overrun.txt`).
+
+A trial let K claims lapse too, a hundred stall times after K others had reported. The marked test passed. But a team could then choose how a cell is split for good, and keep the ledger running with each such model:
+`TestAModelThatKHospitalsHaveNotFinishedSplitsNoCell` and two more tests forbid that, so it was undone. The other end, to drop the submission by a timer, would lose the score of a model that is only slow.

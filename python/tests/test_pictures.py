@@ -3,7 +3,7 @@
 import itertools
 import json
 import zipfile
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -21,6 +21,7 @@ from test_geometry import dicom
 
 INDICES, LEVELS = np.arange(12, dtype="uint8").reshape(3, 4) % 4, np.array([200, 10, 120, 60], "uint8")
 COLOURS = np.column_stack([LEVELS, LEVELS[::-1], LEVELS // 2])
+BLACK, RED, GREEN, BLUE = [0, 0, 0], [255, 0, 0], [0, 255, 0], [0, 0, 255]
 
 
 def paletted(colours: Any, indices: Any = INDICES) -> Any:
@@ -33,7 +34,8 @@ def paletted(colours: Any, indices: Any = INDICES) -> Any:
 def files() -> None:
     grey, colour = Image.fromarray(LEVELS[INDICES]), Image.fromarray(COLOURS[INDICES])
     images = {f"{mode}.png": grey.convert(mode) for mode in ("L", "1", "LA", "RGB", "RGBA")}
-    images |= {"P.png": paletted(LEVELS.repeat(3)), "colours.png": paletted(COLOURS), "colour.png": colour}
+    images |= {"P.png": paletted(np.repeat([*LEVELS, 99], 3)), "colours.png": paletted([*COLOURS, BLUE])}
+    images |= {"colour.png": colour}
     images |= {"L.jpg": grey, "CMYK.jpg": colour.convert("CMYK"), "clear.png": Image.merge("LA", [grey, grey])}
     images |= {"labels.png": Image.fromarray(INDICES), "shrunk.png": paletted(np.repeat([3, 2, 1, 0], 3), 3 - INDICES)}
     Path("set").mkdir()
@@ -196,16 +198,49 @@ def test_a_palette_that_would_invert_a_mask_is_refused() -> None:
         patients.convert("set/labels.csv", "out", ["x"], {"y": "x"})
 
 
-@pytest.mark.xfail(reason="F280")
-def test_masks_whose_palettes_give_one_index_other_colours_are_refused() -> None:
+@pytest.mark.parametrize(
+    ("labels", "masks", "is_read"),  # each mask has a palette, and uses so many of its indices
+    [
+        (3, [([BLACK, RED, GREEN], 3), ([BLACK, GREEN, RED], 3)], False),
+        (3, [([BLACK, GREEN, RED], 3)] * 2, False),
+        (3, [([BLACK, GREEN, RED, BLACK, [4, 4, 4]], 3)], False),
+        (3, [([BLACK, RED], 2), ([BLACK, GREEN], 2)], False),
+        (3, [([BLACK, GREEN], 2)], False),
+        (3, [([BLACK, RED, GREEN], 2), ([BLACK, GREEN, RED], 2)], False),
+        (2, [([RED, BLUE], 2)], False),
+        (2, [([BLACK, RED], 2), ([RED], 1)], False),
+        (2, [([BLACK, GREEN], 2), ([BLACK], 1)], True),
+        (3, [([BLACK, RED, GREEN], 3), ([BLACK, RED, GREEN], 2)], True),
+        (3, [([BLACK, RED, GREEN, BLUE], 3)], True),
+    ],
+)
+def test_indices_are_labels_only_if_no_palette_can_have_been_fitted(labels: int, masks: Any, is_read: bool) -> None:
     challenge(
         'inputs = [{ name = "x", shape = [3, 4] }]\n'
-        'targets = [{ label = "y", mask = { input = "x", axes = 2, labels = [0, 1, 2] } }]',
+        f'targets = [{{ label = "y", mask = {{ input = "x", axes = 2, labels = {list(range(labels))} }} }}]',
         "m (float[1, 3, 4] x) => (int32[1, 3, 4] y) { y = Cast<to = 6>(x) }",
     )
-    paletted(np.array([0, 0, 0, 255, 0, 0, 0, 255, 0]), INDICES % 3).save("set/y.png")
-    paletted(np.array([0, 0, 0, 0, 255, 0, 255, 0, 0]), INDICES % 3).save("set/z.png")
-    np.save("set/y.npy", INDICES % 3)
-    np.save("set/z.npy", (3 - INDICES) % 3)
-    Path("set/labels.csv").write_text("x,y\ny.npy,y.png\nz.npy,z.png\n")
-    assert answer("check", "set") is None
+    for i, (colours, used) in enumerate(masks):
+        paletted(colours, INDICES % used).save(f"set/{i}.png")
+        np.save(f"set/{i}.npy", INDICES % used)
+    Path("set/labels.csv").write_text("x,y\n" + "".join(f"{i}.npy,{i}.png\n" for i in range(len(masks))))
+    answers = [answer("check", "set"), None]
+    with suppress(tallyboard.SetupError):
+        patients.convert("set/labels.csv", "out", ["x"], {"y": "x"})
+        answers[1] = answer("check", "out")
+    assert [each and each["trial"]["metrics"]["dice"] for each in answers] == [1 if is_read else None] * 2
+
+
+@pytest.mark.parametrize("cell", ["set/L.png||set/P.png", "|set/L.png", [None, INDICES], [INDICES, np.nan, INDICES]])
+def test_no_item_of_a_stack_takes_an_empty_ones_place(cell: Any) -> None:
+    with pytest.raises(tallyboard.SetupError, match="is empty"):
+        patients.convert(pd.DataFrame({"x": [cell]}), "out", ["x"])
+    patients.convert(pd.DataFrame({"x": ["set/L.png|", [INDICES, None]]}), "out", ["x"])
+
+
+def test_a_series_keeps_its_steps_and_its_columns() -> None:
+    patients.convert(pd.DataFrame({"x": [[[1, 2], [None, None], [3, 4], [pd.NA, None]]]}), "out", ["x"])
+    np.testing.assert_array_equal(np.load("out/1-0.npy"), [[1, 2], [np.nan] * 2, [3, 4], [np.nan] * 2])
+    vitals = pd.DataFrame({"pulse": [60, 70], "pressure": [120, 130]})
+    with pytest.raises(tallyboard.SetupError, match=r"row 2.*another place"):
+        patients.convert(pd.DataFrame([{"x": vitals}, {"x": vitals[["pressure", "pulse"]]}]), "other", ["x"])

@@ -16,12 +16,8 @@ import (
 )
 
 // preparePair is [app.prepare] for a model and the one that it is compared with. Each has the trial that it would have alone.
-func (a *app) preparePair(ctx context.Context, c *cli.Connection, name string, first []byte, against string, o *binOptions) ([]byte, *wire.Bins, error) {
+func (a *app) preparePair(ctx context.Context, c *cli.Connection, name string, first, second []byte, o *binOptions) ([]byte, *wire.Bins, error) {
 	admitted, _, err := c.Challenge(ctx, name)
-	if err != nil {
-		return nil, nil, err
-	}
-	second, err := readModel(against)
 	if err != nil {
 		return nil, nil, err
 	}

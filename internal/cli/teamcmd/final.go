@@ -128,7 +128,7 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	return info, nil
 }
 
-// readFinalists finds those that were set aside.
+// readFinalists finds those that were set aside, by the members or by the rules.
 func (f *finalInfo) readFinalists(ctx context.Context, c *cli.Connection, tallies []uint64) error {
 	const atOnce = 32
 	reading, ctx := errgroup.WithContext(ctx)
@@ -140,7 +140,7 @@ func (f *finalInfo) readFinalists(ctx context.Context, c *cli.Connection, tallie
 		}
 		reading.Go(func() error {
 			status, err := c.TallyStatus(ctx, number)
-			f.Finalists[i].SetAside = err == nil && status.Stage == ledger.SetAside
+			f.Finalists[i].SetAside = err == nil && status.Err() != nil
 			return err
 		})
 	}
@@ -156,7 +156,7 @@ func (f *finalInfo) readFinalists(ctx context.Context, c *cli.Connection, tallie
 func (f *finalInfo) stage() string {
 	var aside string
 	if f.SetAside > 0 {
-		aside = fmt.Sprintf("; the members set %d aside", f.SetAside)
+		aside = fmt.Sprintf("; %d set aside", f.SetAside)
 	}
 	switch {
 	case f.Phase == ledger.Withdrawn:

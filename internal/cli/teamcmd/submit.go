@@ -68,8 +68,16 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 			defer cancel()
 		}
 		var bins *wire.Bins
+		sources := [][]byte{model}
 		if cmd.Flags().Changed("against") {
-			model, bins, err = a.preparePair(ctx, c, challenge, model, against, options)
+			second, err := readModel(against)
+			if err != nil {
+				return err
+			}
+			sources = append(sources, second)
+		}
+		if len(sources) > 1 {
+			model, bins, err = a.preparePair(ctx, c, challenge, model, sources[1], options)
 		} else {
 			model, bins, err = a.prepare(ctx, c, challenge, model, options)
 		}
@@ -82,7 +90,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 			defer cancel()
 		}
 		sending := progress.Begin(ctx, "sending the model, until a quorum has saved it", 0)
-		status, err := c.Send(ctx, c.Key, challenge, model, bins, title)
+		status, err := c.Send(ctx, c.Key, challenge, model, bins, title, sources...)
 		sending.End()
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w\nThe submission may yet be saved. Send it again to find out; it counts only once", err)
@@ -94,7 +102,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 			a.warnIfNotEntered(ctx, c, status)
 		}
 		receipt := cmp.Or(wait.receipt, beside, fmt.Sprintf("%s-%d", status.Challenge, status.Tally))
-		a.keepIntegerModel(model, keep, receipt, []string{args[0], against})
+		a.keepIntegerModel(status.File, keep, receipt, []string{args[0], against})
 		if wait.on {
 			a.Confirm("saved as submission %d; %s", status.Tally, status.Allowance.Words)
 			return a.await(cmd.Context(), c, status, wait)

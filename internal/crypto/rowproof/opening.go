@@ -29,10 +29,20 @@ func DeriveOpenings(key *Key, context []byte, counts []uint64, seed *[32]byte) [
 	return openings
 }
 
+// SeedApart returns the seed of the ciphertexts that a statement sets apart, if it splits its seed. It shows nothing of the others' randomness.
+func SeedApart(seed [32]byte) [32]byte {
+	t := transcript.New("row-proof/seed-apart")
+	t.Append("seed", seed[:])
+	return [32]byte(t.Bytes("apart", len(seed)))
+}
+
 // Openings returns those of a report on s.
 func (s *Statement) Openings(key *Key, counts []uint64, seed *[32]byte) []Opening {
 	openings := DeriveOpenings(key, s.Context, counts, seed)
 	if 0 < s.Apart && s.Apart < len(counts) {
+		if s.SplitsSeed {
+			seed = new(SeedApart(*seed))
+		}
 		copy(openings, DeriveOpenings(key, s.Context, counts[:s.Apart], seed))
 	}
 	return openings

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -42,9 +43,9 @@ type Noise struct {
 	Off bool `json:"-"`
 
 	Epsilon       float64 `json:"epsilon"`
-	Delta         float64 `json:"delta"`
+	Delta         float64 `json:"delta,omitempty"`
 	Teams         uint32  `json:"teams"`
-	ScoresPerTeam uint32  `json:"scores_per_team"`
+	ScoresPerTeam uint32  `json:"scores_per_team,omitempty"`
 	// Withdrawals is how many patients each hospital may leave out of later scores. Without it, a patient's withdrawal takes the whole hospital out. The template
 	// sets it. A file that leaves it out allows none, since a hospital could spend them on a rival's best results. See journal/2027-01-08-a-patient-withdraws.md.
 	Withdrawals uint32 `json:"withdrawals,omitempty"`
@@ -89,6 +90,14 @@ func (n *Noise) UnmarshalJSON(data []byte) error {
 	if err := strict.Decode((*noiseTable)(n)); err != nil {
 		return fmt.Errorf("noise takes the numbers epsilon, delta, and leaves or takes, and the whole numbers teams, scores_per_team and withdrawals: %w", err)
 	}
+	var given map[string]any
+	_ = json.Unmarshal(data, &given) // it has just been decoded
+	for name, value := range given {
+		name = strings.ToLower(name)
+		if value == 0.0 && (name == "delta" || name == "scores_per_team") {
+			return fmt.Errorf("noise cannot have %s = 0; give more, or leave it out for the default", name)
+		}
+	}
 	return nil
 }
 
@@ -97,7 +106,14 @@ func (n Noise) MarshalTOML() ([]byte, error) {
 	if n.Off {
 		return []byte(strconv.Quote(noiseOff)), nil
 	}
-	text := fmt.Appendf(nil, "{ epsilon = %v, delta = %v, teams = %d, scores_per_team = %d", n.Epsilon, n.Delta, n.Teams, n.ScoresPerTeam)
+	text := fmt.Appendf(nil, "{ epsilon = %v", n.Epsilon)
+	if n.Delta != 0 {
+		text = fmt.Appendf(text, ", delta = %v", n.Delta)
+	}
+	text = fmt.Appendf(text, ", teams = %d", n.Teams)
+	if n.ScoresPerTeam != 0 {
+		text = fmt.Appendf(text, ", scores_per_team = %d", n.ScoresPerTeam)
+	}
 	if n.Withdrawals != 0 {
 		text = fmt.Appendf(text, ", withdrawals = %d", n.Withdrawals)
 	}

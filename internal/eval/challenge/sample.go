@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -27,7 +28,14 @@ func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
 	if err := ledger.CheckBundles(spec); err != nil { // a challenge's file reads its sample before it is checked
 		return nil, err
 	}
-	return loadSample(path, Schema(spec))
+	return loadSample(path, sampleSchema(spec))
+}
+
+// sampleSchema is for all the readings of one sample.
+func sampleSchema(spec *wire.ChallengeSpec) records.Schema {
+	schema := Schema(spec)
+	schema.SampleTime = new(time.Duration)
+	return schema
 }
 
 func loadSample(path string, schema records.Schema) (*records.Set, error) {
@@ -46,7 +54,7 @@ func LoadPublicSample(ctx context.Context, path string, spec *wire.ChallengeSpec
 		set    *records.Set
 		err    error
 		loaded = make(chan struct{})
-		schema = Schema(spec)
+		schema = sampleSchema(spec)
 	)
 	schema.InProcess = inProcess
 	go func() {

@@ -50,6 +50,9 @@ func (s ProofSample) MarshalJSON() ([]byte, error) { return s.MarshalTOML() }
 
 func (f *File) setSampling(spec *wire.ChallengeSpec) error {
 	spec.ProofSample = uint32(DefaultProofSample)
+	if len(f.RareClasses) > 0 {
+		spec.ProofSample *= 2 // they get half, and the bound on all records rests on the other half
+	}
 	if f.ProofSample != nil {
 		spec.ProofSample = uint32(*f.ProofSample)
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/grid"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
@@ -207,6 +208,8 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	case len(ofEvents) < fewestEvents:
 		return fmt.Errorf("give a sample with at least %d events, from which the intervals of time are chosen; or give grid, the ends of 8 or more "+
 			"intervals in which you expect about equal shares of the events. The longest time alone does not say where those are", fewestEvents)
+	case slices.Max(values) > most:
+		return fmt.Errorf("the sample has times beyond max = %v, which censors nothing; leave it out, or have the sample and the hospitals censor their records there", most)
 	default:
 		made.Grid = grid.OfTimes(ofEvents, steps)
 	}
@@ -232,7 +235,7 @@ func CheckAdmissible(spec *wire.ChallengeSpec) error {
 // valuesIn returns the target's values in a sample, and those of the records that had the event.
 // They are nil if there is no such sample. A bad one is reported when it is hashed.
 func (t Target) valuesIn(sample string) (values, ofEvents []float64) {
-	schema := records.Schema{Features: []string{t.Label}}
+	schema := records.Schema{Features: []string{t.Label}, SampleTime: new(time.Duration)}
 	if t.Event != "" {
 		schema.Features = append(schema.Features, t.Event)
 	}

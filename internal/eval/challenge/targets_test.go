@@ -185,3 +185,12 @@ func TestANumbersErrorsAreCountedWhereverAScoreHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaxThatTheTimesPassIsNotIgnored(t *testing.T) {
+	for most, isRefused := range map[int]bool{365: true, 9802: false} {
+		_, err := specEndingIn(t, fmt.Sprintf("sample = 'sample.csv'\ntargets = [{ label = 'days', event = 'died', max = %d }]", most))
+		if (err != nil) != isRefused {
+			t.Errorf("max = %d gives %v", most, err)
+		}
+	}
+}

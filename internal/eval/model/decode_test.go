@@ -36,7 +36,7 @@ func TestLongMessagesDecodeAsTheLibraryDecodesThem(t *testing.T) {
 func TestOnlyTreesMayHaveLongLists(t *testing.T) {
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Transpose", []string{b.Input("x", onnx.DataType_FLOAT, 2)}, onnx.Ints("perm", make([]int64, maxListed+1)...)), onnx.DataType_FLOAT, 2)
-	err := Check(b.Model().Bytes(), Task{Shape: []int{2}, Heads: Classifier(2)})
+	_, err := Check(b.Model().Bytes(), Task{Shape: []int{2}, Heads: Classifier(2)})
 	if err == nil || !strings.Contains(err.Error(), `"perm" is too long`) || len(err.Error()) > 200 {
 		t.Errorf("got %.300v", err)
 	}

@@ -96,7 +96,7 @@ func (g *graph) addInputs(declared []*onnx.Value, task Task) (inputs []Input) {
 
 // CheckPadding refuses a model that cannot tell some array's padding from its values. It was most likely made for a patient's own
 // sides, and its last step or its mean would then be wrong with no sign of it. No challenge can promise that two arrays share their sides.
-// The team's program asks this before it sends. Admission asks less, since hospitals must still run what version 2 saved.
+// The team's program asks this before it sends, and members do from version 3 of the rules. [Admit] asks less, since hospitals must still run what version 2 saved.
 func (m *Model) CheckPadding() error {
 	for _, in := range m.Inputs {
 		isItsValidity := func(other Input) bool { return other.IsValidity && other.From == in.From }

@@ -16,7 +16,7 @@ func TestAForestThatWouldFillAHospitalIsRefused(t *testing.T) {
 		trees := slices.Repeat([]onnx.Tree{{{Weights: slices.Repeat([]float32{weight}, classes)}}}, 4700)
 		label, _ := b.Forest(b.Input("x", onnx.DataType_FLOAT, 4), trees, classes, "NONE")
 		b.Output(label, onnx.DataType_INT64)
-		err := Check(b.Model().Bytes(), Task{Shape: []int{4}, Heads: Classifier(classes), MaxBytes: 128 << 20, MaxCost: 1 << 40})
+		_, err := Check(b.Model().Bytes(), Task{Shape: []int{4}, Heads: Classifier(classes), MaxBytes: 128 << 20, MaxCost: 1 << 40})
 		if (err != nil) != refused || (refused && !strings.Contains(err.Error(), "at a hospital")) {
 			t.Errorf("with weights of %v: %v", weight, err)
 		}

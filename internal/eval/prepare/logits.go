@@ -1,7 +1,9 @@
 package prepare
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -13,9 +15,15 @@ import (
 // mostHeld is the share of a model's risks that may lie outside 0 to 1. They are counted as 0 or 1.
 const mostHeld = 0.05
 
-// CheckRisks finds a raw logit among predictions, as [Model.SamplesOf] takes them.
+// CheckRisks refuses predictions that are not as [Model.SamplesOf] takes them, or hold a raw logit.
 func (m *Model) CheckRisks(predictions []float32) error {
 	tables := slices.DeleteFunc(target.Tables(m.Spec.Targets), func(t target.Table) bool { return !t.HasBins() })
+	if len(tables) > 0 && len(predictions)%len(tables) != 0 {
+		return fmt.Errorf("there are %d risks, and each record needs %d: one for each of the model's outputs, in their order", len(predictions), len(tables))
+	}
+	if slices.ContainsFunc(predictions, func(p float32) bool { return p != p }) {
+		return errors.New("a risk is NaN; leave that record out")
+	}
 	held := make([]float64, len(tables))
 	for i := 0; i < len(predictions) && len(tables) > 0; i++ {
 		t := i % len(tables)
@@ -29,8 +37,34 @@ func (m *Model) CheckRisks(predictions []float32) error {
 	return nil
 }
 
+// mostBeyond is the share of a sample that may lie beyond the predictions to which bins are fitted, besides what chance puts there.
+const mostBeyond = 0.25
+
+// CheckSpread refuses given predictions that are not like the model's on a sample, since many records would share an outermost bin.
+func (m *Model) CheckSpread(given, onSample []float32) error {
+	tables := slices.DeleteFunc(target.Tables(m.Spec.Targets), func(t target.Table) bool { return !t.HasBins() })
+	for t := 0; t < len(tables) && len(given) >= len(tables); t++ {
+		least, most, beyond := given[t], given[t], 0.0
+		for i := t; i < len(given); i += len(tables) {
+			least, most = min(least, given[i]), max(most, given[i])
+		}
+		rounding := (most-least)/100 + max(-least, most)/1000 + 1e-6
+		for i := t; i < len(onSample); i += len(tables) {
+			if onSample[i] < least-rounding || onSample[i] > most+rounding {
+				beyond += float64(len(tables)) / float64(len(onSample))
+			}
+		}
+		if byChance := 10 * float64(len(tables)) * (1/float64(len(given)) + 1/float64(len(onSample))); beyond > mostBeyond+byChance {
+			return fmt.Errorf("for %.0f%% of the sample, its output for %s is beyond all the risks that were given, so their bins would not fit it. "+
+				"Give the file's own outputs, all of one record's and then the next's, or give none", 100*beyond, tables[t].Name())
+		}
+	}
+	return nil
+}
+
 // CheckRisksOn is [Model.CheckRisks] on what the integer model, if there is one, makes of some records. It needs no runtime.
-func (m *Model) CheckRisksOn(set *records.Set) error {
+// It holds any given predictions against those, by [Model.CheckSpread].
+func (m *Model) CheckRisksOn(set *records.Set, given ...float32) error {
 	if m.Integer == nil {
 		return nil
 	}
@@ -50,5 +84,5 @@ func (m *Model) CheckRisksOn(set *records.Set) error {
 			}
 		}
 	}
-	return m.CheckRisks(predictions)
+	return cmp.Or(m.CheckRisks(predictions), m.CheckSpread(given, predictions))
 }

@@ -24,6 +24,8 @@ const submittedAsIntegers = 2
 type Admission struct {
 	// Proved is nil for an ONNX file, whose reports carry no proof of inference. It is in the leaderboard's bins.
 	Proved *Model
+	// Padding is the error of [model.Model.CheckPadding], for which version 3 of the rules saves no new submission.
+	Padding error
 }
 
 // Due returns the proof that the model's reports must carry, or nil.
@@ -113,7 +115,7 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 		if err != nil {
 			return nil, within.verdict(err)
 		}
-		return &Admission{m}, nil
+		return &Admission{Proved: m}, nil
 	case len(bins.GetCuts())+len(bins.GetSecond().GetCuts()) > 0: // they would make its bins seem to hide no order
 		return nil, errors.New("only the bins of an integer model have cuts")
 	}
@@ -121,13 +123,14 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 	if bins.GetPair() {
 		check = model.CheckPair
 	}
-	if err := check(file, model.TaskOf(spec)); err != nil {
+	padding, err := check(file, model.TaskOf(spec))
+	if err != nil {
 		return nil, err
 	}
 	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
 		return nil, Unprovable(spec, errors.New("it was sent as ONNX, and not as an integer model"))
 	}
-	return new(Admission), nil
+	return &Admission{Padding: padding}, nil
 }
 
 func admitInteger(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Model, error) {

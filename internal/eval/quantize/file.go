@@ -58,7 +58,13 @@ func IntegerFiles(spec *wire.ChallengeSpec, file []byte) [][]byte {
 	if err != nil {
 		return nil
 	}
-	unbound := *integer
-	unbound.Salt = saltOf(file)
-	return [][]byte{integer.Bytes(), unbound.Bytes()}
+	return [][]byte{integer.Bytes(), InVersion2(integer.Bytes(), file)}
+}
+
+// InVersion2 returns what version 2 would have submitted, given today's file and the team's own, from which that was made.
+func InVersion2(submitted, source []byte) []byte {
+	if !stepmodel.IsFile(submitted) || stepmodel.IsFile(source) {
+		return submitted
+	}
+	return stepmodel.WithSalt(submitted, saltOf(source))
 }

@@ -98,7 +98,10 @@ func (p *patient) readInput(folder fs.FS, cell string, in bundle.Input) (shape [
 }
 
 // readMask takes a picture's grey levels for its labels. If they are not labels, those of a palette or of one bit are for show, and it takes the indices.
-func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []int, spacing []float64) error {
+func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []int, spacing []float64, seen *palette) error {
+	if len(t.Labels) > 2 && strings.Contains(cell, twoColours) {
+		return errFittedPalette
+	}
 	start, known := len(p.truths), false
 	_, err := p.readFiles(folder, filesIn(cell), bundle.Input{Least: sides, Most: sides})
 	if err == nil {
@@ -109,7 +112,7 @@ func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []
 	if known {
 		return nil
 	}
-	if indices := indicesIn(folder, filesIn(cell), sides); indices != nil {
+	if indices := indicesIn(folder, filesIn(cell), sides, seen); indices != nil {
 		p.truths, known = t.AppendTruth(p.truths[:start], sides, spacing, indices)
 	}
 	if !known {

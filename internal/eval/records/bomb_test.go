@@ -133,7 +133,8 @@ func TestAReaderOfASampleEndsWhenItsTimeIsSpent(t *testing.T) {
 		t.Errorf("the largest sample has %v", b.mostTime)
 	}
 	b.mostTime = 50 * time.Millisecond
-	err := readParquetInChild(io.NewSectionReader(bytes.NewReader(file.Bytes()), 0, int64(file.Len())), b)
+	b.path = tempFile(t, "set.parquet", file.Bytes())
+	err := readInChild(io.NewSectionReader(bytes.NewReader(file.Bytes()), 0, int64(file.Len())), b)
 	if !errors.Is(err, ErrTooSlow) {
 		t.Errorf("got %v", err)
 	}

@@ -92,6 +92,8 @@ type column struct {
 	addText  func(string) error
 	numeric  bool // its cells are numbers, and not names
 	verbatim bool // it takes any text, even none, and is left out if the file holds something else there
+	// ownMark is set where nothing says which columns are used, so that no other may show what this one's decimal mark means.
+	ownMark *decimalMark
 
 	// These are a feature's.
 	missing    bool
@@ -145,9 +147,9 @@ func (b *builder) textColumns(header []string) (wanted []column) {
 		wanted[i].numeric = b.set.Schema.holdsNumbers(wanted[i].name)
 	}
 	if s := b.set.Schema; s.IDColumn != "" || slices.Contains(header, IDColumn) {
-		wanted = append(wanted, column{name: s.idColumn(), addText: b.addID})
-		b.set.RivalIDs = s.rivalIDs(header)
+		wanted = append(wanted, column{name: s.idColumn(), addText: b.addID, verbatim: b.readsOnlyIDs()})
 	}
+	b.set.RivalIDs = b.set.Schema.rivalIDs(header)
 	return wanted
 }
 

@@ -70,7 +70,7 @@ func readCells(file io.ReaderAt, names []string, withPoints bool) (header []stri
 		for i, name := range found {
 			header = append(header, withStrayBytes(name))
 			isNamed := slices.Contains(names, name)
-			columns = append(columns, column{name: name, index: i, verbatim: true, numeric: withPoints && !isNamed, addText: func(text string) error {
+			columns = append(columns, column{name: name, index: i, verbatim: true, ownMark: new(decimalMark), numeric: withPoints && !isNamed, addText: func(text string) error {
 				if i == 0 {
 					rows = append(rows, make([]string, len(header)))
 				}

@@ -29,10 +29,11 @@ func TestCellsAreTheSameHoweverTheTableWasSaved(t *testing.T) {
 		}
 	}
 	for text, cause := range map[string]string{
-		"id,note\n1,well,\n":           "it has 3, and the header has 2",
-		"id,note\n1,caf\xe9\n":         "UTF-8",
-		"platelets;note\n1.250;well\n": "thousands separator",
-		"age;note\n1,5;a\n2.5;b\n":     "both points and commas",
+		"id,note\n1,well,\n":                        "it has 3, and the header has 2",
+		"id,note\n1,caf\xe9\n":                      "UTF-8",
+		"platelets;note\n1.250;well\n":              "thousands separator",
+		"platelets;code;note\n250.000;250.1;well\n": "thousands separator",
+		"age;note\n1,5;a\n2.5;b\n":                  "both points and commas",
 	} {
 		if _, _, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gives %v", text, err)

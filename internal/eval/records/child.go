@@ -12,20 +12,25 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 )
 
 // The Parquet library believes every length in a file: of lists in its metadata, of pages before and
 // after decompression, and of runs within a page. Go cannot refuse an allocation or recover from one
 // that fails. So a Parquet file is read by a copy of this program, which ends itself if it grows too large.
 // Its parts can also point at each other's bytes, so a small file can take hours. The reader ends itself then too.
+// A sample of any other form goes the same way, so that no decoder is trusted to bound itself.
 
 // childVariable, in its environment, makes this program such a reader.
-const childVariable = "TALLYBOARD_READ_PARQUET"
+const childVariable = "TALLYBOARD_READ_RECORDS"
 
 // mostStackBytes ends a reader too. The library follows nested metadata to any depth, and a stack is not part of the heap.
 const mostStackBytes = 2 << 20
@@ -34,36 +39,40 @@ const mostStackBytes = 2 << 20
 const outOfTime = 3
 
 // ErrTooSlow is for a file whose reader has spent its time.
-var ErrTooSlow = errors.New("the file takes too long to read for one of its size; use fewer records, or save a table as CSV")
+var ErrTooSlow = errors.New("the file takes too long to read for one of its size; use fewer records")
 
-// ErrReaderEnded is for a Parquet file whose reader crashed, or passed its limit on memory.
-var ErrReaderEnded = fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
+// ErrReaderEnded is for a file whose reader crashed, or passed its limit on memory.
+var ErrReaderEnded = fmt.Errorf("the file is damaged, or %w", errTooLarge)
 
-// A request is followed by the file, unless it has the path. The child then holds neither the file nor the table: see [relay].
+// A request is all that a child is sent.
 type request struct {
 	Schema    Schema
 	Labelled  bool
 	FileBytes int64
 	Path      string
+	Relays    bool // the child does not hold the table: see [relay]
+	MostHeap  int64
 	MostTime  time.Duration // of the processor, or 0 for a hospital's own file
 }
 
-// A reply is followed by so many features, as little-endian float32.
+// A reply is followed by so many features, as little-endian float32, and then by any stored files.
 type reply struct {
 	Labels, Strata []int
 	Truths         []float32
 	IDs            []string
-	RivalIDs       string
+	RivalIDs       []string
 	Source         []SourceColumn
+	Stored         *storedReply
 	Features       int
 	Relayed        bool // other replies follow, and the last has the rest
 	Claimed        int  // values, in the first that is relayed
 
-	Bad    BadCells
-	Absent *NoColumn
-	Error  string
-	Row    int // if the error is a RowError
-	Column string
+	Bad      BadCells
+	Absent   *NoColumn
+	TooLarge bool
+	Error    string
+	Row      int // if the error is a RowError
+	Column   string
 }
 
 // replyOf returns all that a child has read but the features.
@@ -86,40 +95,58 @@ func init() {
 	os.Exit(0)
 }
 
-func readParquetInChild(file *io.SectionReader, b *builder) error {
-	if b.set.Schema.InProcess {
-		return readParquet(file, b)
+// needsChild reports whether the builder's file must be read by [readInChild].
+func (b *builder) needsChild() bool {
+	return !b.set.Schema.InProcess && (b.set.Schema.SampleTime != nil || strings.EqualFold(filepath.Ext(b.path), ".parquet"))
+}
+
+// mostHeap is a child's limit on memory. The terms, and not the file, say how large the records are that it decodes at once.
+func (b *builder) mostHeap() int64 {
+	const bytesPerValue = 24 // as a file has it, as a number, and as it is stored, with room to grow
+	values := int64(0)
+	if schema := b.set.Schema; schema.IsStored() {
+		values = int64(schema.Width())
+		for _, in := range schema.arrays() {
+			values += int64(bundle.Values(in.Most))
+		}
 	}
+	return 3*b.mostBytes + bytesPerValue*max(values, min(2*decodersAtOnce*values, valuesAtOnce))
+}
+
+func readInChild(file *io.SectionReader, b *builder) error {
 	program, err := os.Executable()
 	if runtime.GOOS == "linux" {
 		program = "/proc/self/exe" // which outlasts an upgrade of the program's file
 	} else if err != nil {
 		return err
 	}
-	var head bytes.Buffer
-	q, in := request{Schema: b.set.Schema, Labelled: b.labelled, FileBytes: file.Size()}, io.MultiReader(&head, file)
-	if b.overflow != nil {
-		q.Path, in = b.path, &head
-	} else {
-		q.MostTime = b.mostTime
+	q := request{Schema: b.set.Schema, Labelled: b.labelled, FileBytes: file.Size(), Path: b.path, Relays: b.overflow != nil, MostHeap: b.mostHeap()}
+	spent := cmp.Or(q.Schema.SampleTime, new(time.Duration))
+	if !q.Relays {
+		q.MostTime = max(b.mostTime-*spent, 1)
 	}
-	if err := gob.NewEncoder(&head).Encode(q); err != nil {
+	var in bytes.Buffer
+	if err := gob.NewEncoder(&in).Encode(q); err != nil {
 		return err
 	}
 	child := exec.Command(program)
-	child.Env, child.Stdin = []string{childVariable + "=1"}, in
+	child.Env, child.Stdin = []string{childVariable + "=1", "TMPDIR=" + os.TempDir(), "TMP=" + os.TempDir()}, &in
 	out, err := child.StdoutPipe()
 	if err == nil {
 		err = child.Start()
 	}
 	if err != nil {
-		return fmt.Errorf("starting a process to read Parquet: %w", err)
+		return fmt.Errorf("starting a process to read it: %w", err)
 	}
 	err = receive(bufio.NewReader(out), b)
 	_ = child.Process.Kill() // it has usually ended
 	_ = child.Wait()
-	if err != nil && child.ProcessState.ExitCode() == outOfTime {
-		return ErrTooSlow
+	*spent += child.ProcessState.UserTime() + child.ProcessState.SystemTime()
+	switch {
+	case err != nil && child.ProcessState.ExitCode() == outOfTime:
+		return fmt.Errorf("%w (its reader has %.0f s of processor time)", ErrTooSlow, b.mostTime.Seconds())
+	case errors.Is(err, errTooLarge):
+		return fmt.Errorf("%w (its records may take %d MiB, and its reader %d)", err, b.room>>20, q.MostHeap>>20)
 	}
 	return err
 }
@@ -134,6 +161,8 @@ func receive(from *bufio.Reader, b *builder) error {
 			return ErrReaderEnded
 		case r.Bad.Count > 0:
 			return &r.Bad
+		case r.TooLarge:
+			return errTooLarge
 		case r.Absent != nil:
 			return r.Absent
 		case r.Row > 0:
@@ -141,7 +170,7 @@ func receive(from *bufio.Reader, b *builder) error {
 		case r.Error != "":
 			return errors.New(r.Error)
 		}
-		if first {
+		if first && (r.Relayed || r.Features > 0) {
 			b.expect(int64(max(r.Claimed, r.Features)/max(width, 1)), b.room)
 		}
 		for left := r.Features; left > 0; left -= chunkValues {
@@ -156,7 +185,7 @@ func receive(from *bufio.Reader, b *builder) error {
 		}
 		if !r.Relayed {
 			r.complete(b.set)
-			return nil
+			return r.Stored.receive(from, b.set)
 		}
 	}
 }
@@ -197,41 +226,34 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 	if err := gob.NewDecoder(in).Decode(&q); err != nil {
 		return err
 	}
-	go exitAbove(3*mostBytes(q.FileBytes), q.MostTime)
+	go exitAbove(q.MostHeap, q.MostTime)
 	debug.SetMaxStack(mostStackBytes)
 	b, parent := newBuilder(q.Schema, q.Labelled, q.FileBytes), &relay{out: out, replies: gob.NewEncoder(out)}
-	if q.Path != "" {
+	b.path = q.Path
+	if q.Relays {
 		b.overflow = parent
 		debug.SetGCPercent(10) // each row group would otherwise come on top of the last
 	}
-	file, err := q.open(in)
+	file, err := os.Open(q.Path)
 	if err == nil {
-		err = readParquet(io.NewSectionReader(file, 0, q.FileBytes), b)
+		err = cmp.Or(readByName(io.NewSectionReader(file, 0, q.FileBytes), b), b.bad.Err())
 	}
-	var r reply
+	if errors.Is(err, ErrTooSlow) || (q.MostTime > 0 && timeSpent() > q.MostTime) {
+		os.Exit(outOfTime)
+	}
+	if err == nil {
+		return errors.Join(parent.sendSet(b.set), out.Flush())
+	}
+	r := reply{TooLarge: errors.Is(err, errTooLarge)}
 	if bad, ok := errors.AsType[*BadCells](err); ok {
 		r.Bad = *bad
 	} else if row, ok := errors.AsType[*RowError](err); ok {
 		r.Row, r.Column, err = row.Row, row.Column, row.Err
 	}
-	if err != nil {
-		r.Error = err.Error()
-		r.Absent, _ = errors.AsType[*NoColumn](err)
-		parent.send(r, nil)
-	} else {
-		parent.send(replyOf(b.set), b.set.Features)
-	}
+	r.Error = err.Error()
+	r.Absent, _ = errors.AsType[*NoColumn](err)
+	parent.send(r, nil)
 	return errors.Join(parent.err, out.Flush())
-}
-
-// open returns the request's file, which stays open until the child ends.
-func (q request) open(in io.Reader) (io.ReaderAt, error) {
-	if q.Path != "" {
-		return os.Open(q.Path)
-	}
-	file := make([]byte, q.FileBytes)
-	_, err := io.ReadFull(in, file)
-	return bytes.NewReader(file), err
 }
 
 // exitAbove ends the process once its heap passes a size, or it has spent a time that is not 0. A large allocation counts as soon as it is

@@ -43,10 +43,16 @@ func readRows(file io.ReaderAt, b *builder, names []string, find func(header []s
 	}
 	// A spreadsheet saves rows that were once used as bare separators. Only where every cell may be empty is that a record.
 	mayBeBlank := !slices.ContainsFunc(columns, func(c column) bool { return !c.missing && (!c.verbatim || b.isTruth(c.name)) })
+	isValue := func(place int, text string) bool { return b.set.Schema.isValue(header[place], text) }
 	var decimals decimalMark
 	for {
 		cells, err := r.Read()
 		if err == io.EOF {
+			for _, c := range columns {
+				if c.ownMark != nil && c.ownMark.doubt() != nil {
+					return rows, c.ownMark.doubt()
+				}
+			}
 			return rows, decimals.doubt()
 		}
 		ragged := errors.Is(err, csv.ErrFieldCount)
@@ -66,7 +72,7 @@ func readRows(file io.ReaderAt, b *builder, names []string, find func(header []s
 		if err != nil {
 			return 0, err
 		}
-		if !b.set.Schema.Version1 && swallowsRows(cells, r.Comma) {
+		if !b.set.Schema.Version1 && swallowsRows(cells, r.Comma, isValue) {
 			line, _ := r.FieldPos(0)
 			return 0, &RowError{Row: rows, Line: line, Err: errSwallowed}
 		}
@@ -78,6 +84,9 @@ func readRows(file io.ReaderAt, b *builder, names []string, find func(header []s
 			}
 			cell, err := cells[c.index], error(nil)
 			if c.numeric && r.Comma != ',' {
+				if c.ownMark != nil {
+					_, _ = c.ownMark.withPoint(cell, where) // any error is the whole file's too
+				}
 				cell, err = decimals.withPoint(cell, where)
 			}
 			if err == nil {

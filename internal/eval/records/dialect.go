@@ -81,14 +81,15 @@ func readHeaderLine(r *csv.Reader) ([]string, error) {
 var errSwallowed = errors.New(`a cell begins with a quotation mark, and takes in whole rows up to the next one; remove those marks, or if it is one text, put it on one line`)
 
 // swallowsRows reports whether a cell is really some rows between two stray quotation marks in one column, such as ditto marks.
-func swallowsRows(cells []string, separator rune) bool {
+// isValue says whether a text is one that the column at some place should hold.
+func swallowsRows(cells []string, separator rune, isValue func(place int, text string) bool) bool {
 	for place, cell := range cells {
 		if len(cells) < 2 || !strings.Contains(cell, "\n") {
 			continue
 		}
 		mark := string(separator)
 		rows := strings.Split(strings.Repeat(mark, place)+cell+strings.Repeat(mark, len(cells)-1-place), "\n")
-		if !slices.ContainsFunc(rows, func(row string) bool { return row != "" && strings.Count(row, mark) != len(cells)-1 }) && strings.Contains(cell, mark) && !isProse(rows, cells, place, mark) {
+		if !slices.ContainsFunc(rows, func(row string) bool { return row != "" && strings.Count(row, mark) != len(cells)-1 }) && strings.Contains(cell, mark) && !isProse(rows, cells, place, mark, isValue) {
 			return true
 		}
 	}
@@ -97,7 +98,12 @@ func swallowsRows(cells []string, separator rune) bool {
 
 // isProse reports whether the lines of a cell only happen to have as many separators as rows would.
 // It holds each piece against the real cell of the column that it would be in. At least half must be unlike theirs, and more than are like them.
-func isProse(rows, cells []string, place int, mark string) bool {
+// A piece that is a value of its column decides against prose, and so do ditto marks, which stand alone in their cells.
+func isProse(rows, cells []string, place int, mark string, isValue func(int, string) bool) bool {
+	isDitto := func(row string) bool { return row == "" || strings.TrimSpace(strings.Split(row, mark)[place]) == "" }
+	if isDitto(rows[0]) && isDitto(rows[len(rows)-1]) {
+		return false
+	}
 	hasDigit := func(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
 	var pieces, like, unlike int
 	for r, row := range rows {
@@ -108,6 +114,8 @@ func isProse(rows, cells []string, place int, mark string) bool {
 			text, real := strings.TrimSpace(piece), strings.TrimSpace(cells[i])
 			pieces++
 			switch {
+			case isValue(i, text):
+				return false
 			case text == real || meansMissing(text):
 				like++
 			case meansMissing(real):
@@ -119,6 +127,24 @@ func isProse(rows, cells []string, place int, mark string) bool {
 		}
 	}
 	return 2*unlike >= pieces && unlike > like
+}
+
+// isValue reports whether a text is a class, a category, a subgroup or a number, in a column that should hold one.
+func (s Schema) isValue(column, text string) bool {
+	names := s.Columns[column].Categories
+	for _, t := range s.Targets {
+		if t.Label == column {
+			names = t.Classes
+		}
+	}
+	for _, g := range s.Groupings {
+		if g.Column == column {
+			names = slices.Concat(names, g.Values)
+		}
+	}
+	_, isName := spellingsOf(names).find(text)
+	_, isNumber := numberIn(strings.Replace(text, ",", ".", 1))
+	return isName || (isNumber && slices.Contains(s.names(), column))
 }
 
 // textOf reads a file from its start, and if asked, takes carriage returns for the ends of lines.

@@ -188,3 +188,17 @@ func TestTidyKeepsOtherColumnsAndEveryDigit(t *testing.T) {
 		t.Errorf("got %q, %v", tidy.String(), err)
 	}
 }
+
+func TestCategoriesWithSpacesDoNotMakeRowsProse(t *testing.T) {
+	spaced := Column{Categories: []string{"medical", "intensive care"}}
+	s := Schema{Features: []string{"from", "to"}, Targets: target.Classification("y", "back", "not back"), Columns: map[string]Column{"from": spaced, "to": spaced}}
+	for _, marks := range [][2]string{{`"`, `"`}, {`"tall`, `6 ft 2"`}} {
+		path := csvFile(t, "from,to,note,y\nmedical,medical,"+marks[0]+",not back\nintensive care,intensive care,"+marks[1]+",back\n")
+		if _, err := Load(path, s); !errors.Is(err, errSwallowed) {
+			t.Errorf("%q: got %v", marks, err)
+		}
+		if _, _, err := Cells(path, []string{"note"}); marks[0] == `"` && !errors.Is(err, errSwallowed) {
+			t.Errorf("as notes: got %v", err)
+		}
+	}
+}

@@ -51,24 +51,15 @@ func load(path string, schema Schema, labelled bool, overflow Overflow) (*Set, e
 	}
 	b := newBuilder(schema, labelled, info.Size())
 	b.path, b.overflow = path, overflow
-	read := func(*io.SectionReader, *builder) error { return readFolder(path, b) }
-	switch isArchive := strings.EqualFold(filepath.Ext(path), archiveExtension); {
+	read := readByName
+	switch {
 	case info.IsDir() && schema.HasBundles():
 		b.room = math.MaxInt64 // nothing in a folder is compressed by a stranger
 		read = func(*io.SectionReader, *builder) error { return readBundles(os.DirFS(path), b) }
-	case isArchive && (schema.HasBundles() || schema.Targets == nil): // without targets, some columns of a sample are wanted
-		read = readArchive
-	case schema.HasBundles():
-		return nil, fmt.Errorf("%s: each patient has named inputs, so give a folder that has %s, or a .zip file of one", path, labelsFile)
-	case !info.IsDir():
-		codec, err := codecFor(path)
-		if err != nil {
-			return nil, err
-		}
-		if schema.IsStored() && codec.write != nil {
-			return nil, fmt.Errorf("%s: records of shape %v do not fit a table; give an .npz file, or a folder that has %s", path, schema.Shape, labelsFile)
-		}
-		read = codec.read
+	case info.IsDir():
+		read = func(*io.SectionReader, *builder) error { return readFolder(path, b) }
+	case b.needsChild():
+		read = readInChild
 	}
 	err = cmp.Or(read(io.NewSectionReader(file, 0, info.Size()), b), b.bad.Err())
 	if err == nil {
@@ -84,14 +75,34 @@ func load(path string, schema Schema, labelled bool, overflow Overflow) (*Set, e
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	b.set.Schema.SampleTime = nil
 	return b.set, nil
+}
+
+// readByName reads a file in the form that its name says.
+func readByName(file *io.SectionReader, b *builder) error {
+	schema := b.set.Schema
+	switch isArchive := strings.EqualFold(filepath.Ext(b.path), archiveExtension); {
+	case isArchive && (schema.HasBundles() || schema.Targets == nil): // without targets, some columns of a sample are wanted
+		return readArchive(file, b)
+	case schema.HasBundles():
+		return fmt.Errorf("each patient has named inputs, so give a folder that has %s, or a .zip file of one", labelsFile)
+	}
+	codec, err := codecFor(b.path)
+	if err != nil {
+		return err
+	}
+	if schema.IsStored() && codec.write != nil {
+		return fmt.Errorf("records of shape %v do not fit a table; give an .npz file, or a folder that has %s", schema.Shape, labelsFile)
+	}
+	return codec.read(file, b)
 }
 
 // Save writes the set to a .csv or .parquet file that only its owner can read.
 func (s *Set) Save(path string) error {
 	codec, err := codecFor(path)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	if codec.write == nil {
 		return fmt.Errorf("%s: records are saved as .csv or .parquet", path)
@@ -120,9 +131,9 @@ func codecFor(path string) (codec, error) {
 	case ".csv", ".tsv", ".txt":
 		return codec{readCSV, writeCSV}, nil
 	case ".parquet":
-		return codec{readParquetInChild, writeParquet}, nil
+		return codec{readParquet, writeParquet}, nil
 	case ".npz":
 		return codec{readNPZ, nil}, nil
 	}
-	return codec{}, fmt.Errorf("%s: the name of a table must end in .csv, .parquet or .npz, or for text in .tsv or .txt; save a spreadsheet as \"CSV UTF-8\"", path)
+	return codec{}, errors.New("the name of a table must end in .csv, .parquet or .npz, or for text in .tsv or .txt; save a spreadsheet as \"CSV UTF-8\"")
 }

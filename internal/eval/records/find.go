@@ -8,6 +8,7 @@ import (
 )
 
 // LoadIDs reads only a set's ids, for which it needs no challenge's terms. The column is as in [Schema]. It returns nil if the file has none.
+// It passes over empty cells, which a column that was never enrolled may have.
 func LoadIDs(path, column string) ([]string, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, labelsFile)
@@ -16,7 +17,7 @@ func LoadIDs(path, column string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return set.IDs, nil
+	return slices.DeleteFunc(set.IDs, func(id string) bool { return id == "" }), nil
 }
 
 func (b *builder) readsOnlyIDs() bool { return b.set.Schema.Width() == 0 && !b.set.Schema.HasBundles() }

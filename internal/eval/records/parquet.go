@@ -29,7 +29,7 @@ const (
 	mostDenseFooterBytes, mostFooterBytes, fewChunks = 8 << 20, 16 << 20, 1 << 15
 )
 
-// readParquet can take any amount of memory, so only [readParquetInChild] calls it.
+// readParquet can take any amount of memory, so it runs under [readInChild].
 func readParquet(file *io.SectionReader, b *builder) (err error) {
 	// The library panics on some damaged files.
 	defer func() {

@@ -78,7 +78,8 @@ func (p *patient) appendPictures(folder fs.FS, name string, channels int, in bun
 }
 
 // indicesIn returns the indices of PNG files that have a palette or one bit for each pixel, and together have these sides. Otherwise it returns nil.
-func indicesIn(folder fs.FS, names []string, sides []int) (indices []float32) {
+// It adds their palettes to one.
+func indicesIn(folder fs.FS, names []string, sides []int, seen *palette) (indices []float32) {
 	const bitDepthAt = 24
 	size := stdimage.Pt(sides[len(sides)-1], sides[len(sides)-2])
 	if len(names)*size.X*size.Y != bundle.Values(sides) {
@@ -95,6 +96,7 @@ func indicesIn(folder fs.FS, names []string, sides []int) (indices []float32) {
 		grey, isGrey := decoded.(*stdimage.Gray)
 		switch {
 		case hasPalette && slices.ContainsFunc(paletted.Palette, isForShow):
+			seen.addPicture(paletted)
 			for _, index := range paletted.Pix {
 				// A palette that was fitted to a picture has its colours in any order, and may give the black background any index.
 				if (index != 0 && isLevel(paletted.Palette[index], 0) && !isLevel(paletted.Palette[0], 0)) || (index == 0 && isLevel(paletted.Palette[0], 0xffff)) {

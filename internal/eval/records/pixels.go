@@ -40,7 +40,10 @@ func decode(data []byte, schema Schema) (im image, err error) {
 		im.file = new(sha256.Sum256(data))
 		planes, err = jpegPlanes(data, size)
 		if schema.FirstPixels || (schema.Version1 && (err != nil || !schema.IsStored())) {
-			planes, err = standardPlanes(data, size, stdjpeg.DecodeConfig, stdjpeg.Decode)
+			// Version 1 gave no values to a file that its decoder refuses, so such a file keeps today's.
+			if first, refusal := standardPlanes(data, size, stdjpeg.DecodeConfig, stdjpeg.Decode); refusal == nil {
+				planes, err = first, nil
+			}
 		}
 	default:
 		planes, err = standardPlanes(data, size, png.DecodeConfig, png.Decode)

@@ -57,3 +57,20 @@ func TestSmallJPEGsThatVersion1EnrolledKeepTheirValues(t *testing.T) {
 		}
 	}
 }
+
+// F324.
+func TestThePixelsOfVersion1MakeNoFileUnreadable(t *testing.T) {
+	archive, err := zip.OpenReader(*pillowImages)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	for _, entry := range archive.File {
+		var height, width int
+		fmt.Sscan(entry.Comment, &height, &width)
+		data, _ := fs.ReadFile(archive, entry.Name) // a failure of either shows below
+		if _, err := decode(data, Schema{Shape: []int{3, height, width}, FirstPixels: true}); err != nil {
+			t.Fatalf("%s: %v", entry.Name, err)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -52,7 +53,10 @@ type Schema struct {
 	Version1 bool
 	// FirstPixels gives Go's pixels to stored JPEG files too, as version 1 did.
 	FirstPixels bool
-	// InProcess reads Parquet without starting this program again, and so without that reader's limits.
+	// SampleTime is set for a file that may be a stranger's. Whatever its form, that is read by a process with limits on memory and time.
+	// Each reading adds the processor time that it took, so several of one file share the limit.
+	SampleTime *time.Duration
+	// InProcess reads Parquet and samples without starting this program again, and so without that reader's limits.
 	// It is for someone else's program, and a file that is known to have been read within them.
 	InProcess bool
 	// KeepSource fills [Set.Source].
@@ -151,7 +155,7 @@ type Set struct {
 	Truths   []float32      // for each target that is a time or a number, each record's truth before it was put on the grid: see [Set.TruthsOf]
 	Strata   []int          // each record's subgroups as one number, the first grouping highest; nil without groupings
 	IDs      []string       // nil if no column of ids was read
-	RivalIDs string         // another column that is named like the patients' ids, or ""
+	RivalIDs []string       // other columns that are named like the patients' ids
 	Source   []SourceColumn // each of the file's columns, if the schema asks for them
 	// IDHashes may take the place of the IDs in a set that has its commitment, and is only compared from then on: see [Set.AppendIDHashes].
 	IDHashes [][sha256.Size]byte

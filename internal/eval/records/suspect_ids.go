@@ -12,14 +12,14 @@ import (
 // patientsID matches the folded names that databases give to a patient's number.
 var patientsID = regexp.MustCompile(`^(id|pid|mrn|patient|subject|(unique|u)?[_.-]?(patient|pat|pt|subject|subj|person|participant)[_.-]?(id|no|nr|num|nbr|number|key)|id[_.-]?patient)$`)
 
-// rivalIDs returns a column of the header that is named like the patients' ids, and is not the one that is read as those, or "".
-func (s Schema) rivalIDs(header []string) string {
+// rivalIDs returns the columns of the header that are named like the patients' ids, and are not read as those.
+func (s Schema) rivalIDs(header []string) (names []string) {
 	for _, name := range header {
 		if name != s.idColumn() && patientsID.MatchString(fold(name)) && !slices.Contains(s.Features, name) {
-			return name
+			names = append(names, name)
 		}
 	}
-	return ""
+	return names
 }
 
 // LooseIDs are the sorted hashes of some ids, apart from case, spaces and decimal commas. They hold only within one process.

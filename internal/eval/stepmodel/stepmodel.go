@@ -79,6 +79,13 @@ func split(file []byte) (salt [wire.HashSize]byte, links []Link, packed []byte) 
 	return salt, links, rest[read:]
 }
 
+// WithSalt returns a copy of a model's file that has another salt.
+func WithSalt(file []byte, salt [wire.HashSize]byte) []byte {
+	file = bytes.Clone(file)
+	copy(file[len(magic):], salt[:])
+	return file
+}
+
 // StatedSize is [intmodel.StatedSize] for a file.
 func StatedSize(file []byte) int {
 	_, _, packed := split(file)

@@ -2,11 +2,14 @@ package auditlog
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
+	"syscall"
 	"testing"
 
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -82,4 +85,31 @@ func TestALogThatIsMovedAwayIsBegunAgain(t *testing.T) {
 	defer log.Close()
 	lt.Must(0, errors.Join(log.Keep(testAuditRecord(1)), os.Rename(Path(dir), Path(dir)+".1"), log.Keep(testAuditRecord(2))))
 	wantAuditRecord(t, dir, 2)
+}
+
+// badSector is a file whose second sector cannot be read.
+type badSector []byte
+
+func (b badSector) ReadAt(p []byte, at int64) (int, error) {
+	if at < 1024 && at+int64(len(p)) > 512 {
+		return copy(p, b[min(at, 512):512]), syscall.EIO
+	}
+	return bytes.NewReader(b).ReadAt(p, at)
+}
+
+// F371.
+func TestABadSectorCostsOnlyItsOwnAuditRecords(t *testing.T) {
+	dir := t.TempDir()
+	tallies := []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
+	keepAuditRecords(t, dir, tallies...)
+	log := lt.Must(os.ReadFile(Path(dir)))
+	for _, tally := range tallies {
+		hash, want := testAuditRecord(tally)
+		start := bytes.Index(log, hex.AppendEncode(nil, hash))
+		isLost := start < 1024 && start+bytes.IndexByte(log[start:], '}') >= 512
+		got, err := find(io.NewSectionReader(badSector(log), 0, int64(len(log))), hash)
+		if errors.Is(err, syscall.EIO) != isLost || reflect.DeepEqual(got, &want) == isLost {
+			t.Errorf("the audit record at byte %d is %+v, with the error %v", start, got, err)
+		}
+	}
 }

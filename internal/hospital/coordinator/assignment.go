@@ -29,7 +29,9 @@ type assignment struct {
 	cancel        context.CancelFunc
 	stage         atomic.Int32
 	fetching      atomic.Bool
-	awaitsMembers atomic.Bool // for its coin, or to send its report
+	awaitsMembers atomic.Bool                // for its coin, or to send its report
+	awaitMemo     func(context.Context) bool // for the one that was asked for as it began; nil if nobody can withdraw
+	lacksShares   atomic.Int32               // of its coin, once it has asked for those twice in vain
 	noted         sync.Once
 	givenUp       atomic.Int32               // how many of its reports have been
 	logging       atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
@@ -78,11 +80,11 @@ func (a *assignment) Claim(inSandbox bool) { a.coordinator.claims.add(claim{a.fo
 func (a *assignment) SuspectsTeam() bool   { return a.coordinator.claims.suspects(a.form.Tally.Team) }
 
 func (a *assignment) Noise(counts []uint64) []uint64 {
-	return a.form.Noise(a.coordinator.Site.Key, counts)
+	return a.form.Noise(a.set.NoiseKey(a.form.Tally), counts)
 }
 
 func (a *assignment) RoundSecret() [32]byte {
-	return a.coordinator.Site.Key.Derive("training secret", a.form.Consortium, a.form.Tally.Id)
+	return a.set.NoiseKey(a.form.Tally).Derive("training secret", a.form.Consortium, a.form.Tally.Id)
 }
 
 // CheckRound holds a round against the operator's settings as they are now, which the ledger may
@@ -127,6 +129,9 @@ func (a *assignment) consent() delivery.Consent {
 }
 
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
+	if !a.hasMemo(ctx) {
+		return ctx.Err()
+	}
 	a.awaitQuorum(ctx)
 	if err := a.confirmConsent(); err != nil {
 		return err
@@ -151,6 +156,13 @@ func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 		return worker.ErrLineDown
 	}
 	return err
+}
+
+// hasMemo waits until the ledger knows of all who had withdrawn when the task began. It does so whether or not any had, or the wait would show that.
+func (a *assignment) hasMemo(ctx context.Context) bool {
+	a.awaitsMembers.Store(true)
+	defer a.awaitsMembers.Store(false)
+	return a.awaitMemo == nil || a.awaitMemo(ctx)
 }
 
 // awaitQuorum keeps a long outage from costing one proof after another. The wait has an end, since fewer members can pass a report on.
@@ -187,7 +199,7 @@ func (a *assignment) send(ctx context.Context, report *worker.Report, consent de
 			return err
 		}
 	}
-	a.noted.Do(c.NoteReport) // once, or a report that a withdrawal has had made again would show
+	a.noted.Do(func() { c.RenewMemo() }) // once, or a report that a withdrawal has had made again would show
 	a.Reach(worker.Delivering)
 	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, consent)
 }

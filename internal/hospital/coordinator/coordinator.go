@@ -32,8 +32,8 @@ type Parts struct {
 	Fail        func(error) // stops the hospital
 	// ConfirmConsent brings the seats within what the operator allows at this moment.
 	ConfirmConsent func()
-	// NoteReport is [enrolment.Keeper.NoteReport].
-	NoteReport func()
+	// RenewMemo is [enrolment.Keeper.RenewMemo].
+	RenewMemo func() (await func(context.Context) bool)
 	// Recalls is for [enrolment.Keeper.AnswerRecalls].
 	Recalls <-chan chan struct{}
 }

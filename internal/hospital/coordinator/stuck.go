@@ -26,6 +26,9 @@ const (
 
 // isStuck reports whether more time would not help an assignment. One that waits for cores, a narrow line or busy members is only slow.
 func (c *coordinator) isStuck(number uint64, a *assignment) bool {
+	if lacks := int(a.lacksShares.Load()); lacks > 0 && lacks <= c.Broadcaster.OutOfReach() {
+		return true // with its links whole, it could do without those who withhold theirs
+	}
 	since := a.logging.Load()
 	return (since != nil && time.Since(*since) >= hungAfter) || (a.awaitsMembers.Load() && !c.Broadcaster.ReachesQuorum()) || c.Broadcaster.IsStuck(number)
 }

@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -30,16 +32,13 @@ func answerOnlyPings(w http.ResponseWriter, r *http.Request) {
 
 // Exactly a quorum is in reach, so one share that is withheld leaves the assignment waiting, as it is here.
 func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
-	if bugtest.StillOpen(t, "S285") {
-		return
-	}
 	members, folder := lt.Found(4, 3), t.TempDir()
 	cfg := &settings.Config{Name: "riverside", Key: filepath.Join(folder, "key"), Trust: filepath.Join(folder, "trust"), Data: folder}
 	cfg.Routes.API = map[string]string{}
 	for id := range uint32(4) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
-			bugtest.SetUpFailed(t, err)
+			t.Fatal(err)
 		}
 		defer listener.Close()
 		cfg.Routes.API[lt.MemberName(id)] = listener.Addr().String()
@@ -50,7 +49,7 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 	unwritten := errors.Join(ht.Key.Write(cfg.Key), members.Trust.Write(cfg.Trust))
 	s, err := site.Open(cfg)
 	if err != nil {
-		bugtest.SetUpFailed(t, errors.Join(unwritten, err))
+		t.Fatal(errors.Join(unwritten, err))
 	}
 	defer s.Close()
 	c, a := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil)}}, new(assignment)
@@ -64,10 +63,15 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 		return ctx.Err() == nil
 	}
 	if !within(time.Minute, c.Broadcaster.ReachesQuorum) {
-		bugtest.SetUpFailed(t, "it reaches no quorum")
+		t.Fatal("it reaches no quorum")
 	}
 	a.awaitsMembers.Store(true)
-	if !within(5*time.Second, func() bool { return c.isStuck(1, a) }) {
-		t.Error("after 5 s without a coin it does not count as stuck, so scores wait for it")
+	form := &ledger.Form{Key: tallytest.New(4, 3).Key}
+	for given, want := range []bool{false, false, true} { // without an honest member's share, it may only be that the ledger is slow
+		shares := &coinCollector{form: form, tosses: map[string]*tossShares{"": {unchecked: make([]tally.SentShare, given)}}}
+		a.lacksShares.Store(int32(shares.withheld()))
+		if !within(5*time.Second, func() bool { return c.isStuck(1, a) == want }) {
+			t.Errorf("with %d shares, it counts as stuck: %t", given, !want)
+		}
 	}
 }

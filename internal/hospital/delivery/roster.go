@@ -25,14 +25,24 @@ func (r *roster) routeTo(m *site.Member) *route {
 	return nil
 }
 
-func (r *roster) reachesQuorum() bool {
-	reached := 0
+func (r *roster) reachesQuorum() bool { return r.inReach() >= identity.Quorum(len(r.routes)) }
+
+// OutOfReach returns how many members answer no ping. It relies on [Broadcaster.Beat].
+func (b *Broadcaster) OutOfReach() int {
+	present := b.present()
+	if present == nil {
+		return 0
+	}
+	return len(present.routes) - present.inReach()
+}
+
+func (r *roster) inReach() (reached int) {
 	for _, route := range r.routes {
 		if route.isInReach() {
 			reached++
 		}
 	}
-	return reached >= identity.Quorum(len(r.routes))
+	return reached
 }
 
 func (b *Broadcaster) present() *roster {

@@ -78,7 +78,7 @@ func (r *registrar) apply(ctx context.Context, cfg *settings.Config) ([]*standin
 	if err != nil {
 		return nil, fmt.Errorf("nothing was posted: %w", err)
 	}
-	if err := r.postMemo(ctx, r.draft, false); err != nil {
+	if err := r.postMemo(ctx, func() draft { return r.draft }, false); err != nil {
 		return nil, fmt.Errorf("noting on the ledger which challenges the hospital has left: %w", err)
 	}
 	// Frozen records cannot change, so their policies need not wait until large files have been read.

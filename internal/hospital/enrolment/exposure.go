@@ -194,6 +194,9 @@ func (r *registrar) publicSample(ctx context.Context, spec *wire.ChallengeSpec) 
 	if spec.Sample == nil {
 		return nil, nil
 	}
+	if refusal, found := r.slowSamples.Load(spec.Name); found {
+		return nil, refusal.(error)
+	}
 	file, err := r.sampleFile(ctx, spec)
 	if err != nil {
 		return nil, err
@@ -207,7 +210,11 @@ func (r *registrar) publicSample(ctx context.Context, spec *wire.ChallengeSpec) 
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		return nil, err
 	}
-	return challenge.LoadPublicSample(ctx, path, spec, false)
+	sample, err := challenge.LoadPublicSample(ctx, path, spec, false)
+	if errors.Is(err, records.ErrTooSlow) {
+		r.slowSamples.Store(spec.Name, err)
+	}
+	return sample, err
 }
 
 // sampleFile fetches a sample once for a challenge's test set and its final's.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
@@ -15,17 +16,54 @@ import (
 
 var errUnsurveyed = errors.New("the records have yet to be held against the new settings")
 
-// A gate has what the last survey found, and the settings as they were last read.
+// A gate has what the last survey found, and the ledger and the settings as they were last read.
 type gate struct {
 	found    Seats
 	holdings []holding
 	memo     memo
+
+	since ledgerNews
 
 	listed []settings.Listing
 	draft
 	mistake string // why the latest settings cannot be used, or ""
 
 	refusals map[string]string // by panel, so that none is logged twice
+}
+
+// ledgerNews is all on the ledger that can rule out a seat after its survey, but for a recovery.
+type ledgerNews struct {
+	memo    memo   // a machine that resumes from a snapshot finds a later one than its own
+	trouble string // why that could not be heeded, or ""
+	roster  uint32
+}
+
+// heedLedger reports whether there is any such news. The keeper's lock must be held.
+func (k *Keeper) heedLedger() bool {
+	before := k.since
+	k.since = ledgerNews{roster: k.registrar.site.Verifier.Trust().Epoch()}
+	if d, _ := k.duties.Get(); d != nil {
+		var err error
+		k.since.memo, err = k.registrar.heedMemo(d.Record, d.Height)
+		if err != nil {
+			k.since.trouble = err.Error()
+		}
+	}
+	if k.since.memo.Retired != before.memo.Retired {
+		wait.Nudge(k.surveyDue) // which says so
+	}
+	return k.since != before
+}
+
+// checkSince refuses a seat that the ledger has come to rule out.
+func (k *Keeper) checkSince(l settings.Listing, seat Seat) error {
+	switch {
+	case k.since.trouble != "":
+		return errors.New(k.since.trouble)
+	case l.Limits.Refused.OutgrownKey && seat.roster < k.since.roster:
+		return fmt.Errorf("the challenge's key has yet to be held against roster %d", k.since.roster)
+	}
+	return k.since.memo.checkList(k.registrar.site, k.withdrawn, k.replaces)
 }
 
 // setSeats gives out the seats that pass the gate. The keeper's lock must be held.
@@ -64,7 +102,7 @@ func (k *Keeper) refusesAny() bool {
 
 // admit returns a seat with the policy and the withdrawals of the moment, or why it is ruled out. It asks no member and reads no file.
 func (k *Keeper) admit(l settings.Listing, seat Seat, all []holding) (_ *Seat, err error) {
-	if err := cmp.Or(l.Allow(seat.Form.Spec), k.memo.checkList(k.registrar.site, k.withdrawn, k.replaces)); err != nil {
+	if err := cmp.Or(l.Allow(seat.Form.Spec), k.memo.checkList(k.registrar.site, k.withdrawn, k.replaces), k.checkSince(l, seat)); err != nil {
 		return nil, err
 	}
 	// A report cannot be taken back, so it waits for the checks that only a survey can make. A first one also waits until that has looked for teams that are not on the list.

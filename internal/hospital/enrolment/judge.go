@@ -23,6 +23,7 @@ type standing struct {
 	neverOpens     bool // it was closed or withdrawn first, so its records are free
 	key            *tally.Key
 	keyEpoch       uint32
+	rules          uint32              // the version in force
 	leastThreshold int                 // of that key
 	enrolment      *wire.Enrolment     // nil if the ledger has none
 	consent        *wire.Consent       // likewise
@@ -56,7 +57,7 @@ func judge(standings []*standing) {
 		case st.problem != nil:
 		case st.set.Matches(st.enrolment):
 			// A member might have held back an enrolment, and posted it when it had come to overlap.
-			st.problem = st.fitsWith(standings[:i])
+			st.problem = cmp.Or(st.fitsWith(standings[:i]), st.seesCorrected(standings[:i]))
 			// The challenge got a new key, since the members changed before it opened.
 			if st.problem == nil && st.enrolment.KeyEpoch != st.keyEpoch {
 				st.problem = errUnenrolled
@@ -70,6 +71,21 @@ func judge(standings []*standing) {
 			}
 		}
 	}
+}
+
+// seesCorrected holds back a frozen set's first report while an earlier set that was enrolled more than once is not at hand.
+// A correction may have moved patients from this set to that one, and been cut short before this one's turn.
+func (st *standing) seesCorrected(earlier []*standing) error {
+	if !st.open || st.duty.GetDelivered() != 0 || st.Limits.AllowLookAlikeRecords {
+		return nil
+	}
+	for _, other := range earlier {
+		if other.enrolment.GetRevision() > 0 && !other.neverOpens && !other.set.Matches(other.enrolment) && !ledger.MayShareRecords(st.Panel, st.set.Spec, other.Panel, other.terms) {
+			return fmt.Errorf("cannot check that %s shares no record with the corrected ones in %s; list exactly the records that were enrolled there, "+
+				"or if those are gone and really are other patients, set allow_look_alike_records = true", st.Path, other.Panel)
+		}
+	}
+	return nil
 }
 
 // waitsForFinal reports whether this is a test set whose seat could shut the hospital out of the challenge's final.
@@ -134,9 +150,9 @@ func (st *standing) checkProtection() (err error) {
 
 // checkIDs refuses a set in which nothing shows that each row is another patient.
 func (st *standing) checkIDs() error {
-	if rival := st.set.Records.RivalIDs; rival != "" && st.Limits.IDColumn == "" && !st.Limits.OneRowPerPatient {
+	if rival := st.set.Records.RivalIDs; len(rival) > 0 && st.set.HasIDs() && st.Limits.IDColumn == "" && !st.Limits.OneRowPerPatient {
 		return fmt.Errorf(`%s has the columns "id" and %q, and one may only number the rows or the visits; `+
-			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival)
+			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival[0])
 	}
 	if st.set.HasIDs() || st.Limits.OneRowPerPatient {
 		return nil

@@ -44,8 +44,11 @@ type Keeper struct {
 	configPath string
 	surveyDue  chan struct{} // is nudged when the gate first refuses a seat
 	memoDue    chan struct{}
-	settled    atomic.Bool   // every listed set is enrolled and in order
-	heeded     atomic.Uint64 // the seats allow for every recovery up to this height
+	memoWanted chan struct{}       // is nudged by each [Keeper.RenewMemo]
+	memosAsked atomic.Uint64       // how many of those there have been
+	memosKept  wait.Latest[uint64] // and how many the ledger has answered
+	settled    atomic.Bool         // every listed set is enrolled and in order
+	heeded     atomic.Uint64       // the seats allow for every recovery up to this height
 
 	// Only Run uses these.
 	registrar *registrar
@@ -62,7 +65,7 @@ type Keeper struct {
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1), memoDue: make(chan struct{}, 1),
+		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1), memoDue: make(chan struct{}, 1), memoWanted: make(chan struct{}, 1),
 		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), gate: gate{listed: listed, draft: draft{}.telling(listed)},
 	}
 }
@@ -149,7 +152,8 @@ func isAwaited(duty *wire.Duty) bool { return len(duty.Owed) > 0 || duty.IdleMs 
 func (k *Keeper) readSettings() ([]settings.Listing, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if seats, _ := k.Seats.Get(); seats.anyIsDamaged() {
+	hasNews := k.heedLedger()
+	if seats, _ := k.Seats.Get(); hasNews || seats.anyIsDamaged() {
 		k.setSeats()
 	}
 	if k.configPath == "" {
@@ -245,7 +249,7 @@ func (k *Keeper) publish(standings []*standing) {
 		}
 		if st.problem == nil {
 			form := ledger.Form{Consortium: k.registrar.site.Trust.ID, Spec: st.set.Spec, Enrolment: st.enrolment, Key: st.key}
-			found[st.Panel] = &Seat{Set: st.set, Form: form, Frozen: st.open, surveyedUnder: st.Limits, vetted: st.NeedsApproval || st.hasReported(standings)}
+			found[st.Panel] = &Seat{Set: st.set, Form: form, Frozen: st.open, surveyedUnder: st.Limits, roster: k.registrar.roster, vetted: st.NeedsApproval || st.hasReported(standings)}
 		}
 	}
 	k.mu.Lock()

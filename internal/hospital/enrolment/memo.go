@@ -75,10 +75,24 @@ func (m memo) with(marks []*big.Int) memo {
 
 // isAmong reports whether all the memo's patients are on a list, which may have grown since. That is so if some of the marks
 // give the digest, which Gaussian elimination finds. It chooses among 192 at most, or 256 bits could be met by chance.
-// A list keeps its order, so those before them are taken to be in the memo, and those after them not.
+// So in a longer list, the patients who came later must be at its end, or together.
 func (m memo) isAmong(marks []*big.Int) bool {
-	const mostOld, mostChosen = 96, 192
-	sure := min(max(int(m.Patients)-mostOld, 0), len(marks))
+	const step, mostChosen = 96, 192
+	sure := min(max(int(m.Patients)-step, 0), len(marks))
+	if m.isOf(marks[:sure], marks[sure:min(sure+mostChosen, len(marks))]) {
+		return true
+	}
+	for first := 0; first < len(marks); first += step {
+		end := min(first+mostChosen, len(marks))
+		if m.isOf(slices.Concat(marks[:first], marks[end:]), marks[first:end]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOf reports whether the memo's patients are all those who are sure, and some of the others.
+func (m memo) isOf(sure, others []*big.Int) bool {
 	basis := map[int]*big.Int{} // by length in bits
 	reduce := func(x *big.Int) *big.Int {
 		for x.Sign() != 0 && basis[x.BitLen()] != nil {
@@ -86,11 +100,11 @@ func (m memo) isAmong(marks []*big.Int) bool {
 		}
 		return x
 	}
-	for _, mark := range marks[sure:min(sure+mostChosen, len(marks))] {
+	for _, mark := range others {
 		left := reduce(mark)
 		basis[left.BitLen()] = left
 	}
-	return reduce(exclusiveOr(append(slices.Clone(marks[:sure]), new(big.Int).SetBytes(m.Digest[:])))).Sign() == 0
+	return reduce(exclusiveOr(append(slices.Clone(sure), new(big.Int).SetBytes(m.Digest[:])))).Sign() == 0
 }
 
 // checkList refuses a list that lacks one of the memo's patients, unless the operator has said that it replaces this very memo's.

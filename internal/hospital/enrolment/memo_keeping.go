@@ -3,10 +3,10 @@ package enrolment
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -19,19 +19,22 @@ import (
 const (
 	// An idle node posts one this often, which bounds what a loss of the machine can hide.
 	memoEvery = 10 * time.Minute
-	// One goes with each report, up to this rate.
-	memosPerSecond, memosAtOnce = 0.2, 5
+	memoRetry = 5 * time.Second
+	// Beyond this rate, the node rests after each.
+	memosPerSecond, memosAtOnce = 0.2, 10
+	// longestMemoPause bounds the wait for an accepted one to show, and the rest after it.
+	longestMemoPause = 2 * time.Second
 )
 
-// heedMemo must precede any use of a survey. It retires what the memo says was retired.
-func (r *registrar) heedMemo(record *wire.Hospital) (err error) {
-	r.memo, err = openMemo(r.site, record)
-	for i, duty := range record.Duties {
-		if r.memo.isRetired(i) {
-			err = errors.Join(err, r.memory.Retire(ledger.ChallengeOf(duty.Panel)))
+// heedMemo opens the memo that the ledger had at a height, and retires what that says was retired. Every reading of one goes through it.
+func (r *registrar) heedMemo(record *wire.Hospital, height uint64) (memo, error) {
+	m, err := openMemo(r.site, record)
+	for i, duty := range record.GetDuties() {
+		if m.isRetired(i) {
+			err = errors.Join(err, r.memory.HeedLeaving(ledger.ChallengeOf(duty.Panel), height))
 		}
 	}
-	return err
+	return m, err
 }
 
 // A draft is what the settings give to the next memo.
@@ -43,18 +46,21 @@ type draft struct {
 
 // telling returns the draft with the settings' lines on reporting in place of earlier ones.
 func (d draft) telling(listed []settings.Listing) draft {
-	leaves := map[string]bool{}
-	maps.Copy(leaves, d.leaves)
+	d.leaves = map[string]bool{}
 	for _, l := range listed {
 		if l.Retired || l.Revived {
-			leaves[l.Challenge] = l.Retired
+			d.leaves[l.Challenge] = l.Retired
 		}
 	}
-	d.leaves = leaves
 	return d
 }
 
-// nextMemo never forgets a patient of the last one's.
+func (d draft) rejoins(challenge string) bool {
+	leaves, told := d.leaves[challenge]
+	return told && !leaves
+}
+
+// nextMemo follows one that has been heeded. It never forgets a patient of that one's, and has every challenge that the data folder keeps retired, but for its own doubt.
 func (r *registrar) nextMemo(last memo, record *wire.Hospital, d draft) memo {
 	next := last
 	if last.checkList(r.site, d.withdrawn, d.replaces) == nil {
@@ -62,67 +68,147 @@ func (r *registrar) nextMemo(last memo, record *wire.Hospital, d draft) memo {
 	}
 	next.Retired = [32]byte{}
 	for i, duty := range record.Duties[:min(len(record.Duties), 8*len(next.Retired))] {
-		if leaves, told := d.leaves[ledger.ChallengeOf(duty.Panel)]; leaves || (!told && last.isRetired(i)) {
+		challenge := ledger.ChallengeOf(duty.Panel)
+		staysOut := r.memory.StaysOut(challenge, d.rejoins(challenge))
+		if d.leaves[challenge] || (staysOut && (last.isRetired(i) || !r.memory.IsOwnDoubt(challenge))) {
 			next.Retired[i/8] |= 1 << (i % 8)
 		}
 	}
 	return next
 }
 
-// postMemo posts one if it is due, or if a challenge has been left or joined again, which is no secret. The ledger takes it
-// only if there has been no other since this reading. Any goroutine may call it.
-func (r *registrar) postMemo(ctx context.Context, d draft, isDue bool) error {
-	for isDue || len(d.leaves) > 0 {
+// offerMemo posts one if it is due, or if a challenge has been left or joined again, which is no secret. It returns that, or nil. The ledger takes it
+// only if there has been no other since it was as seen. The draft must be the newer of the two. Any goroutine may call it.
+func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, isDue bool) ([]byte, error) {
+	last, err := r.heedMemo(seen.Record, seen.Height)
+	next := r.nextMemo(last, seen.Record, d)
+	if err == nil && next.Retired == last.Retired {
+		err = r.noteRejoined(last, seen)
+	}
+	if err != nil || (!isDue && next.Retired == last.Retired) {
+		return nil, err
+	}
+	ctx, cancel := r.site.Limit(ctx, 1)
+	defer cancel()
+	working := &wire.Working{SeenHeight: seen.Height, Memo: next.seal(r.site)}
+	return working.Memo, r.site.Client.Post(ctx, &wire.Entry{Generation: seen.Generation, Step: &wire.Entry_Working{Working: working}})
+}
+
+// noteRejoined is for a memo that the ledger has, and with which the settings agree.
+func (r *registrar) noteRejoined(m memo, seen *duties.State) (err error) {
+	for i, duty := range seen.Record.Duties {
+		if !m.isRetired(i) {
+			err = errors.Join(err, r.memory.NoteRejoined(ledger.ChallengeOf(duty.Panel), seen.Height))
+		}
+	}
+	return err
+}
+
+// postMemo offers memos until the ledger has one, or needs none. One is due only as a renewal, and if a patient can withdraw.
+func (r *registrar) postMemo(ctx context.Context, drafted func() draft, renews bool) error {
+	var offered []byte
+	for tries := 0; ; tries++ {
 		self, record, err := r.site.ReadSelf(ctx)
 		if err != nil || !self.Since(3) {
 			return err
 		}
-		last, err := openMemo(r.site, record)
-		next := r.nextMemo(last, record, d)
-		if err != nil || (!isDue && next.Retired == last.Retired) {
+		if offered != nil && slices.Equal(record.Memo, offered) { // an acceptance is only one member's word
+			renews = false
+		}
+		seen := &duties.State{Height: self.At().Height, Generation: self.At().Generation, Record: record}
+		offered, err = r.offerMemo(ctx, seen, drafted(), renews && allowsWithdrawals(self, record))
+		if offered == nil || (err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED) {
 			return err
 		}
-		posting, cancel := r.site.Limit(ctx, 1)
-		working := &wire.Working{SeenHeight: self.At().Height, Memo: next.seal(r.site)}
-		err = r.site.Client.Post(posting, &wire.Entry{Generation: self.At().Generation, Step: &wire.Entry_Working{Working: working}})
-		cancel()
-		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
-			return err
+		if tries > 0 {
+			wait.For(ctx, soonestRetry)
 		}
-		// An acceptance is only one member's word.
-		_, record, err = r.site.ReadSelf(ctx)
-		if err != nil || slices.Equal(record.Memo, working.Memo) {
-			return err
-		}
-		wait.For(ctx, soonestRetry)
 	}
-	return nil
 }
 
-// NoteReport must go with each report that is sent.
-func (k *Keeper) NoteReport() { wait.Nudge(k.memoDue) }
+// allowsWithdrawals reports whether the terms of any frozen set let a patient withdraw, whether or not the hospital reports on it now. Those are public.
+func allowsWithdrawals(self *ledger.View, record *wire.Hospital) bool {
+	return slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool {
+		name := ledger.ChallengeOf(duty.Panel)
+		challenge, err := self.Challenge(name)
+		return err != nil || (challenge.Open && (duty.Panel == ledger.TrainingPanel(name) || challenge.Spec.Noise.GetWithdrawals() > 0))
+	})
+}
 
-// KeepMemo keeps the ledger's memo up to date until ctx ends. Each is a sign of life, so a hospital from whose seats nobody can withdraw posts one only to leave or rejoin.
+// drafted returns the draft of this moment.
+func (k *Keeper) drafted() draft {
+	k.ConfirmConsent()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.draft
+}
+
+// RenewMemo must go with the start of each task, and with each report that is sent. Its result reports, once that is known, whether the ledger has
+// a memo that was drafted after the call. Each is a sign of life, so a hospital from whose seats nobody can withdraw posts none.
+func (k *Keeper) RenewMemo() (await func(context.Context) bool) {
+	d, _ := k.duties.Get()
+	if seats, _ := k.Seats.Get(); d.Rules < 3 || !seats.allowWithdrawals() {
+		return func(context.Context) bool { return true }
+	}
+	turn := k.memosAsked.Add(1)
+	wait.Nudge(k.memoWanted)
+	return func(ctx context.Context) bool {
+		return k.memosKept.Await(ctx, func(kept uint64) bool { return kept >= turn })
+	}
+}
+
+// renewForWork makes one try at that. It goes by the duties, which take no quorum to read.
+func (k *Keeper) renewForWork(ctx context.Context, isBusy bool) {
+	turn, began := k.memosAsked.Load(), time.Now()
+	seen, _ := k.duties.Get()
+	offered, err := k.registrar.offerMemo(ctx, seen, k.drafted(), true)
+	showing, cancel := context.WithTimeout(ctx, longestMemoPause)
+	defer cancel()
+	if err != nil || !k.duties.Await(showing, func(d *duties.State) bool { return slices.Equal(d.Record.Memo, offered) }) {
+		k.log.Debug("could not post the memo", "reason", err)
+		wait.Nudge(k.memoWanted)
+		pause := soonestRetry
+		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+			pause = longestMemoPause
+		}
+		wait.For(ctx, pause)
+		return
+	}
+	k.memosKept.Set(turn)
+	// A memo voids any other sign of life that is on its way, so those get half of the time.
+	if isBusy {
+		wait.For(ctx, min(time.Since(began), longestMemoPause))
+	}
+}
+
+// KeepMemo keeps the ledger's memo up to date until ctx ends.
 func (k *Keeper) KeepMemo(ctx context.Context) {
-	for rate, after := fair.NewRates(memosPerSecond, memosAtOnce), memoEvery; ; {
+	for rate, after := fair.NewRates(memosPerSecond, memosAtOnce), memoEvery; ctx.Err() == nil; {
 		select {
+		case <-k.memoWanted:
+			k.renewForWork(ctx, rate.Take("", 1) > 0)
+			continue
 		case <-k.memoDue:
 		case <-time.After(after):
 		case <-ctx.Done():
 			return
 		}
-		for pause := rate.Take("", 1); pause > 0 && wait.For(ctx, pause); {
-			pause = rate.Take("", 1)
-		}
-		k.ConfirmConsent()
-		k.mu.Lock()
-		d := k.draft
-		k.mu.Unlock()
-		seats, _ := k.Seats.Get()
 		after = memoEvery
-		if err := k.registrar.postMemo(ctx, d, seats.allowWithdrawals()); err != nil {
+		// Work must not queue behind a reading that takes a quorum.
+		posting, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			select {
+			case <-k.memoWanted:
+				wait.Nudge(k.memoWanted)
+			case <-posting.Done():
+			}
+		}()
+		err := k.registrar.postMemo(posting, k.drafted, true)
+		cancel()
+		if err != nil {
 			k.log.Debug("could not post the memo", "reason", err)
-			after = 0
+			after = memoRetry
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
@@ -26,8 +27,8 @@ func TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain(t *testing
 	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: ledger.TestPanel("stroke")}, {Panel: panel}}}
 	kept := lost.nextMemo(memo{}, record, draft{withdrawn: []string{"7", "8"}})
 	for name, c := range map[string]struct {
-		list, top, line  string
-		hadLeft, reports bool
+		list, top, line             string
+		hadLeft, lineIsOld, reports bool
 	}{
 		"no list":                   {},
 		"an older list":             {list: "7"},
@@ -37,6 +38,7 @@ func TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain(t *testing
 		"overruled":                 {list: "7", top: fmt.Sprintf("withdrawn_replaces = '%x'\n", kept.Digest[:4]), reports: true},
 		"overruled at another time": {list: "7", top: "withdrawn_replaces = '0123abcd'\n"},
 		"it had left":               {list: "7 8", hadLeft: true},
+		"an older report = true":    {list: "7 8", hadLeft: true, line: "report = true", lineIsOld: true},
 		"and joins again":           {list: "7 8", hadLeft: true, line: "report = true", reports: true},
 	} {
 		last := lost.nextMemo(kept, record, draft{withdrawn: []string{"7", "8"}, leaves: map[string]bool{"sepsis": c.hadLeft}})
@@ -44,7 +46,10 @@ func TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain(t *testing
 		cfg := lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", northTop+table)))
 		k := keeperOf(t, cfg)
 		k.registrar.site.Trust = lost.site.Trust
-		ht.WantError(t, k.registrar.heedMemo(record), "")
+		k.registrar.memo = lt.Must(k.registrar.heedMemo(record, 9))
+		if !c.lineIsOld {
+			k.registrar.memory.IsRetired(k.listed[0], k.listed)
+		}
 		ht.WantError(t, os.WriteFile(cfg.Path, []byte(c.top+northTop+table+c.line), 0o600), "")
 		surveyAlone(t, k, map[string]*recordset.Set{panel: set})
 		ht.WantError(t, cfg.WriteWithdrawn(strings.Fields(c.list)), "")
@@ -73,10 +78,86 @@ func TestAMemoMissesAnyOnePatientOfALongList(t *testing.T) {
 		if !m.isAmong(marks[:n]) || !m.isAmong(marks) {
 			t.Errorf("a list with all %d is refused", n)
 		}
+		// F373: a new patient withdraws first, and the lost ones are entered again in another order.
+		again := slices.Clone(marks[:n+1])
+		slices.Reverse(again)
+		if !m.isAmong(again) {
+			t.Errorf("a list with all %d after a new one is refused", n)
+		}
 		for _, missing := range []int{0, n / 2, n - 1} {
 			if m.isAmong(slices.Delete(slices.Clone(marks), missing, missing+1)) {
 				t.Errorf("a list without number %d of %d passes", missing, n)
 			}
+		}
+	}
+}
+
+// running returns a keeper that has a seat for training, and the hospital's record on the ledger.
+func running(t *testing.T, top, line string) (*Keeper, *wire.Hospital) {
+	panel := ledger.TrainingPanel("sepsis")
+	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", 0)), panel, ht.Spec("sepsis")))
+	k := keeperOf(t, lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", top+northTop+"[[challenge]]\nname = 'sepsis'\ntraining.records = 't'\n"+line))))
+	k.publish([]*standing{{Listing: k.listed[0], open: true, enrolment: set.AsEnrolled(), set: set}})
+	return k, &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}
+}
+
+func (k *Keeper) wouldReport() bool {
+	k.ConfirmConsent()
+	seats, _ := k.Seats.Get()
+	return len(seats) > 0
+}
+
+// F321.
+func TestARunningNodeHeedsALaterMemo(t *testing.T) {
+	for i, later := range []draft{{}, {withdrawn: []string{"7"}}, {leaves: map[string]bool{"sepsis": true}}} {
+		for _, line := range []string{"", "report = true"} {
+			k, record := running(t, "", line)
+			record.Memo = k.registrar.nextMemo(memo{}, record, later).seal(k.registrar.site)
+			k.duties.Set(&duties.State{Height: 9, Record: record})
+			if k.wouldReport() != (i == 0) {
+				t.Errorf("with %q, after the memo %v, it reports: %t", line, later, i != 0)
+			}
+		}
+	}
+}
+
+// F322.
+func TestARefusalOfAnOutgrownKeyIsCheckedAgainAtAChangeOfMembers(t *testing.T) {
+	for top, waits := range map[string]bool{"": false, "allow_outgrown_key = false\n": true} {
+		k, _ := running(t, top, "")
+		if !k.wouldReport() {
+			t.Fatal("it has no seat")
+		}
+		k.since.roster++
+		k.setSeats()
+		if seats, _ := k.Seats.Get(); (len(seats) == 0) != waits || (len(k.surveyDue) > 0) != waits {
+			t.Errorf("with %q, it has %d seats, and %d surveys are due", top, len(seats), len(k.surveyDue))
+		}
+	}
+}
+
+// F323.
+func TestAReportTrueUndoesOnlyTheRetirementsBeforeIt(t *testing.T) {
+	k, record := running(t, "", "report = true")
+	r := k.registrar
+	lt.Must(0, r.memory.Retire("sepsis"))
+	left := r.nextMemo(memo{}, record, draft{})
+	if !left.isRetired(0) {
+		t.Fatal("the memo lacks a retirement that only the data folder has")
+	}
+	for i, step := range []struct {
+		memo    memo
+		height  uint64
+		reports bool
+	}{{left, 5, true}, {memo{}, 6, true}, {left, 5, true}, {left, 7, false}} {
+		seen := &duties.State{Height: step.height, Record: &wire.Hospital{Duties: record.Duties, Memo: step.memo.seal(r.site)}}
+		if step.memo != left {
+			lt.Must(r.offerMemo(t.Context(), seen, k.drafted(), false))
+		}
+		k.duties.Set(seen)
+		k.ConfirmConsent()
+		if k.registrar.memory.IsRetired(k.listed[0], k.listed) == step.reports {
+			t.Errorf("at step %d, it reports: %t", i, !step.reports)
 		}
 	}
 }

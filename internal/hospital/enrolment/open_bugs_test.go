@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -42,16 +43,20 @@ func TestTheDefaultBudgetLetsNobodyGuessOutcomesMuchBetterThanChance(t *testing.
 	}
 }
 
-func TestAStolenKeyDoesNotGiveAHospitalsPastNoise(t *testing.T) {
+func TestAStolenBackupDoesNotGiveAHospitalsPastNoise(t *testing.T) {
 	if bugtest.StillOpen(t, "K13") {
 		return
 	}
-	form := &ledger.Form{Consortium: ht.Consortium, Spec: ht.Spec("sepsis"), Tally: &wire.Tally{Id: wire.Hash(nil), NoiseWidth: 63, ReportFormat: 2}}
+	form := &ledger.Form{Consortium: ht.Consortium, Spec: ht.Spec("sepsis"), Tally: &wire.Tally{Id: wire.Hash(nil), NoiseWidth: 63, ReportFormat: 3}}
 	form.Spec.Noise = new(wire.Noise)
 	counts := make([]uint64, ledger.ShapeOf(form.Spec, form.Tally).BeforeLanes())
 	stolen := lt.Must(identity.ReadKey(offline(t, "").Key))
-	if guessed := form.Noise(stolen, counts); len(guessed) > 0 && slices.Equal(guessed, form.Noise(ht.Key, counts)) {
-		t.Error("the key and a right guess at the counts give the noise")
+	noiseOf := func(key *identity.Key) []uint64 {
+		set := lt.Must(recordsettest.Loader(key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", 0)), ledger.TestPanel("sepsis"), ht.Spec("sepsis")))
+		return form.Noise(set.NoiseKey(form.Tally), counts)
+	}
+	if guessed := noiseOf(stolen); len(guessed) > 0 && slices.Equal(guessed, noiseOf(ht.Key)) {
+		t.Error("the key and the records give the noise")
 	}
 }
 

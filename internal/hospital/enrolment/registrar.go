@@ -28,15 +28,18 @@ type registrar struct {
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
 	// tell is given the exposure of each set, before it is enrolled.
-	tell  func(*Exposure)
-	draft      // of the settings, if it is on command
-	memo  memo // as the last survey found it
+	tell   func(*Exposure)
+	draft         // of the settings, if it is on command
+	memo   memo   // as the last survey found it
+	roster uint32 // the latest that was known as that began
 
 	files    map[string]recordsFile         // by panel
 	samples  sync.Map                       // the files of the listed challenges' public samples, by hash
 	unjoined map[string]*ledger.View        // by challenge
 	compared map[string]*records.Difference // see comparedFolder
-	joined   joinings
+	// slowSamples has the refusal, by challenge, of each sample that has spent its time, so that no later try spends it again.
+	slowSamples sync.Map
+	joined      joinings
 	// approvalHolds has, by challenge, a revision of the hospital's list at which no unlisted team had joined.
 	approvalHolds map[string]uint32
 }
@@ -138,7 +141,7 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 			return exposure.refusal
 		}
 	}
-	enrol, err := st.set.Enrolment(st.key, revision)
+	enrol, err := st.set.Enrolment(st.key, revision, st.rules)
 	if err != nil {
 		return err
 	}

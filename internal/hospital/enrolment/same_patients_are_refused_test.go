@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -34,5 +35,29 @@ func TestTheSamePatientsUnderNewIDsAreRefused(t *testing.T) {
 	judge([]*standing{first, second})
 	if second.problem != errUnenrolled {
 		t.Errorf("the operator could not overrule that: %v", second.problem)
+	}
+}
+
+// F372.
+func TestFrozenSetsThatOverlapDoNotServeInTurn(t *testing.T) {
+	frozen := func(name string, from int) *standing {
+		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", from)), ledger.TestPanel(name), ht.Spec(name)))
+		return &standing{Listing: settings.Listing{Panel: ledger.TestPanel(name)}, set: set, terms: set.Spec, enrolment: set.AsEnrolled(), open: true}
+	}
+	for _, c := range []struct {
+		atHand              *recordset.Set
+		revision, delivered int
+		want                string
+	}{
+		{frozen("first", 0).set, 1, 0, "shares records"},
+		{nil, 1, 0, "cannot check"},
+		{frozen("first", 500).set, 1, 0, "cannot check"},
+		{nil, 0, 0, ""},
+		{nil, 1, 7, ""},
+	} {
+		first, second := frozen("first", 0), frozen("second", 0)
+		first.set, first.enrolment.Revision, second.duty = c.atHand, uint32(c.revision), &wire.Duty{Delivered: uint64(c.delivered)}
+		judge([]*standing{first, second})
+		ht.WantError(t, second.problem, c.want)
 	}
 }

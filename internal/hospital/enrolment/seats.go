@@ -26,6 +26,8 @@ type Seat struct {
 	vetted bool
 	// surveyedUnder are the limits against which its records were last checked.
 	surveyedUnder settings.Limits
+	// roster is the one against which its key was.
+	roster uint32
 }
 
 // Allows reports whether a report may leave out just the records at these places. The seat may be nil.

@@ -20,6 +20,7 @@ import (
 
 // stand returns where the ledger says that the hospital stands, on each panel that it has enrolled in or lists. It reads no records.
 func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*standing, *ledger.View, error) {
+	r.roster = r.site.Verifier.Trust().Epoch()
 	self, record, err := r.site.ReadSelf(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -27,7 +28,8 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 	if err := r.memory.Check(ctx, self, record, listed); err != nil {
 		return nil, nil, err
 	}
-	if err := r.heedMemo(record); err != nil {
+	r.memo, err = r.heedMemo(record, self.At().Height)
+	if err != nil {
 		return nil, nil, err
 	}
 	var standings []*standing
@@ -154,7 +156,7 @@ func (r *registrar) termsOf(st *standing, view *ledger.View) (_ *wire.ChallengeS
 	if st.Panel == ledger.FinalPanel(st.Challenge) && !ledger.HasFinal(challenge.Spec) {
 		return nil, nil, fmt.Errorf("%s has no final; remove final_records from the settings", st.Challenge)
 	}
-	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
+	st.open, st.keyEpoch, st.rules = challenge.Open, challenge.KeyEpoch, view.At().Rules
 	st.leastThreshold, err = view.LeastThreshold(challenge.KeyEpoch)
 	if err != nil {
 		return nil, nil, err

@@ -161,7 +161,7 @@ func (h holding) explain(refusal error, places []int) error {
 	return fmt.Errorf("%s: %w", h.Panel, refusal)
 }
 
-// idsAmong returns those of some ids that the set's column has. Without the set, it reads only that column, and finds none if it cannot.
+// idsAmong returns those of some ids that the set may have. Without the set, it reads only its column of ids, and finds none if it cannot.
 func (h holding) idsAmong(ids []string) (found []string) {
 	var places []int
 	if h.set != nil {
@@ -170,7 +170,7 @@ func (h holding) idsAmong(ids []string) (found []string) {
 		places = (&records.Set{IDs: own}).Find(ids)
 	}
 	for i, place := range places {
-		if place >= 0 {
+		if place >= 0 || (h.set != nil && h.set.PassedOver(ids[i])) {
 			found = append(found, ids[i])
 		}
 	}

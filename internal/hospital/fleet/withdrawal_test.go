@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -134,7 +135,7 @@ func enrolWithout(t *testing.T, spec *wire.ChallengeSpec, absent []int) *withdra
 		path = folder
 	}
 	set, key := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(spec.Name), spec)), collectiveKey.Key
-	enrol := lt.Must(set.Enrolment(key, 0))
+	enrol := lt.Must(set.Enrolment(key, 0, 3))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records, Subgroups: set.Subgroups}
 	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
@@ -241,6 +242,7 @@ func TestEveryKindOfScoreLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 						if got := layout.Remaining(kept.Counts[:len(kept.Counts)-layout.Noised()]); !slices.Equal(got, want) {
 							t.Errorf("report %d counts %v, and should count %v", i, got, want)
 						}
+						sent.Row.Statement.SplitsSeed = kept.SplitsSeed
 						if !form.Key.Encrypts(sent.Row.Statement, sent.Row.Bytes, kept.Counts, [32]byte(kept.Seed)) {
 							t.Errorf("the audit log would not open report %d", i)
 						}
@@ -290,3 +292,32 @@ func TestARoundOfTrainingLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 		}
 	}
 }
+
+// F370.
+func TestAWorkersSeedOpensOnlyWhatItsProofCovers(t *testing.T) {
+	spec := termsWith(t, "inference = 'required'\ndefault_scale = { min = -4, max = 4 }\ntargets = [{ label = 'y', classes = ['well', 'ill'] }]")
+	c, entry := enrolWithout(t, spec, nil), entryFor(spec, false)
+	form, submission := &c.job.Form, &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(entry.File), Bins: entry.Bins})}
+	form.Tally = &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: entry.Due(), Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
+	cfg := &settings.Config{Cores: 2}
+	w, prover := lt.Must(worker.New(t.Context(), cfg, slog.New(slog.DiscardHandler), worker.Hooks{})), worker.NewProver(cfg)
+	defer w.Close()
+	defer prover.Close()
+	c.job.Place = anyPlace{}
+	loan := w.Lend(c.job)
+	lent := lt.Must(loan.Seed(t.Context()))
+	lt.Must(0, loan.Deliver(t.Context(), &worker.Draft{Results: lt.Must(prover.Count(t.Context(), c.job.Set, form, entry.File))}))
+
+	report, statement := c.reports[0], lt.Must(form.Statement())
+	if proved, _ := form.Key.EncryptApart(statement.Context, report.Kept.Counts[:statement.Apart], lent); !bytes.HasPrefix(report.Encrypted, proved) {
+		t.Error("it cannot make the ciphertexts that it must prove")
+	}
+	if all, _ := form.Key.EncryptApart(statement.Context, report.Kept.Counts, lent); bytes.Contains(report.Encrypted, all[len(all)-64:]) {
+		t.Error("it can confirm a guess at the noise and the withdrawals")
+	}
+}
+
+type anyPlace struct{}
+
+func (anyPlace) SetAside() {}
+func (anyPlace) Leave()    {}

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -19,12 +18,9 @@ import (
 
 // Version 1 stamped a folder without noting what had been reported on before.
 func TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge(t *testing.T) {
-	if bugtest.StillOpen(t, "S310") {
-		return
-	}
 	check := func(errs ...error) {
 		if err := errors.Join(errs...); err != nil {
-			bugtest.SetUpFailed(t, err)
+			t.Fatal(err)
 		}
 	}
 	trust, record, listed := lt.New(4).Trust, new(wire.Hospital), []settings.Listing{{Challenge: "new"}}
@@ -42,7 +38,7 @@ func TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge(t *testing.T) {
 		check(os.WriteFile(seen, fmt.Appendln(nil, link.Seen{Height: 9, History: wire.Hash(nil)}), 0o600), original.Stamp(data))
 		m := start(data)
 		if !m.checked.Load() {
-			bugtest.SetUpFailed(t, "the folder is doubted before the fork")
+			t.Fatal("the folder is doubted before the fork")
 		}
 		if !isOfVersion1 {
 			check(m.noteEarlier(record))
@@ -55,7 +51,7 @@ func TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge(t *testing.T) {
 		return m.IsRetired(listed[0], listed)
 	}
 	if retiresAfterAFork(false) {
-		bugtest.SetUpFailed(t, "a folder of this version retires it too")
+		t.Fatal("a folder of this version retires it too")
 	}
 	if retiresAfterAFork(true) {
 		t.Error("a challenge that was admitted after the fork is retired")

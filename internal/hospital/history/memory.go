@@ -136,7 +136,7 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 		return err
 	}
 	if m.checked.Load() {
-		return nil
+		return m.completeVersion1(self, record)
 	}
 	m.remindAQuorum(ctx) // its witness may alone know that the members have gone back too
 	restore, err := m.lastRestore(ctx, record)
@@ -209,7 +209,7 @@ func (m *Memory) retireAfterRestore(restore *wire.Restore, record *wire.Hospital
 		}
 	}
 	for _, name := range doubted {
-		err = errors.Join(err, m.note(nil, forkedFolder, name), m.note(nil, retiredFolder, name))
+		err = errors.Join(err, m.note(nil, forkedFolder, name), m.note([]byte(ownDoubt), retiredFolder, name))
 	}
 	return err
 }

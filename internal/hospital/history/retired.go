@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -23,11 +25,15 @@ const (
 	earlierFolder = "earlier" // names each challenge on which the ledger showed reports when this folder was first used
 	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
+	undoneFolder  = "undone"  // has, for each retired challenge, the height up to which report = true undoes what the ledger says
 	heededFolder  = "heeded"  // has, for each challenge, the height of each recovery that has retired it
 )
 
-// leftBehind is in the note of a retired challenge if the operator chose a new history after it was served. Other notes are empty.
+// leftBehind is in the note of a retired challenge if the operator chose a new history after it was served.
 const leftBehind = "left behind after a fork\n"
+
+// ownDoubt is there if this folder knew too little to rule a fork out. Other notes are empty.
+const ownDoubt = "this folder cannot rule a fork out\n"
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
@@ -110,6 +116,17 @@ func (m *Memory) noteEarlier(record *wire.Hospital) error {
 	return err
 }
 
+// completeVersion1 does that for a reliable folder which version 1 stamped. What was served goes first and names the same challenges, so a crash loses none.
+func (m *Memory) completeVersion1(self *ledger.View, record *wire.Hospital) error {
+	if !m.ownsFolder || exists(filepath.Join(m.site.Data, earlierFolder)) {
+		return nil
+	}
+	if err := m.noteServedEarlier(self, record); err != nil {
+		return err
+	}
+	return m.noteEarlier(record)
+}
+
 // noteServedEarlier keeps which records those reports were on. A fork may forget their seat, and new sets must still be checked against them.
 func (m *Memory) noteServedEarlier(self *ledger.View, record *wire.Hospital) error {
 	for _, panel := range reportedOn(record) {
@@ -159,13 +176,62 @@ func (m *Memory) WasLeftBehind(challenge string) bool {
 	return string(note) == leftBehind
 }
 
-// IsRetired also notes that the settings have been without report = true, so that the line counts if it is written now.
+// IsOwnDoubt reports whether a challenge is retired only for what this folder lacks, which the hospital's original one may have.
+func (m *Memory) IsOwnDoubt(challenge string) bool {
+	note, _ := os.ReadFile(filepath.Join(m.site.Data, retiredFolder, challenge))
+	return string(note) == ownDoubt
+}
+
+// IsRetired is [Memory.StaysOut] for a listing among all that the settings have.
 func (m *Memory) IsRetired(l settings.Listing, all []settings.Listing) bool {
-	forked := filepath.Join(m.site.Data, forkedFolder, l.Challenge)
-	if !slices.ContainsFunc(all, func(other settings.Listing) bool { return other.Challenge == l.Challenge && other.Revived }) {
-		_ = os.Remove(forked) // if it stays, so does the challenge's retirement
+	isRevived := slices.ContainsFunc(all, func(other settings.Listing) bool { return other.Challenge == l.Challenge && other.Revived })
+	return m.StaysOut(l.Challenge, isRevived) || l.Retired || (!l.Revived && exists(filepath.Join(m.site.Data, retiredFolder, l.Challenge)))
+}
+
+// StaysOut reports whether the folder keeps a challenge retired, given whether the settings say report = true.
+// It also notes that they have been without that line, so that it counts if it is written now.
+func (m *Memory) StaysOut(challenge string, isRevived bool) bool {
+	forked, isNoted := filepath.Join(m.site.Data, forkedFolder, challenge), exists(filepath.Join(m.site.Data, retiredFolder, challenge))
+	// If either write fails, the challenge stays retired.
+	if !isRevived && isNoted && m.undoesUpTo(challenge) != anyHeight {
+		_ = m.noteUndoesUpTo(challenge, anyHeight)
 	}
-	return l.Retired || exists(forked) || (!l.Revived && exists(filepath.Join(m.site.Data, retiredFolder, l.Challenge)))
+	if !isRevived {
+		_ = os.Remove(forked)
+	}
+	return exists(forked) || (!isRevived && isNoted)
+}
+
+// anyHeight stands for a report = true that has yet to be written, or to reach the ledger.
+const anyHeight = math.MaxUint64
+
+// undoesUpTo returns the last height at which a retirement on the ledger is known to be older than the settings' report = true, or 0.
+func (m *Memory) undoesUpTo(challenge string) uint64 {
+	text, _ := os.ReadFile(filepath.Join(m.site.Data, undoneFolder, challenge))
+	height, _ := strconv.ParseUint(string(text), 10, 64)
+	return height
+}
+
+func (m *Memory) noteUndoesUpTo(challenge string, height uint64) error {
+	return m.write(fmt.Append(nil, height), undoneFolder, challenge)
+}
+
+// HeedLeaving retires a challenge that the ledger showed as left at a height. It voids a report = true that may be from before, as in a backup.
+func (m *Memory) HeedLeaving(challenge string, height uint64) error {
+	if height > m.undoesUpTo(challenge) {
+		if err := m.note(nil, forkedFolder, challenge); err != nil {
+			return err
+		}
+	}
+	return m.Retire(challenge)
+}
+
+// NoteRejoined spends a report = true, once the ledger shows the challenge as not left at a height.
+func (m *Memory) NoteRejoined(challenge string, height uint64) error {
+	if m.undoesUpTo(challenge) != anyHeight {
+		return nil
+	}
+	return m.noteUndoesUpTo(challenge, height)
 }
 
 // Retire keeps a challenge retired at later starts, whatever the settings or the ledger then say.

@@ -37,7 +37,14 @@ func (s *Set) Doubles() int {
 
 // SharedIDs returns how many ids are in other's file too, apart from the same, even in a column that was passed over when that was enrolled.
 func (s *Set) SharedIDs(other *Set) int {
-	return compare(s, other, "loose ids", func(_, _ *records.Set) int { return s.looseIDs.Shared(other.looseIDs) })
+	return compare(s, other, "loose ids", func(_, _ *records.Set) (most int) {
+		for _, own := range s.possibleIDs() {
+			for _, theirs := range other.possibleIDs() {
+				most = max(most, own.Shared(theirs))
+			}
+		}
+		return most
+	})
 }
 
 // A Pair is two sets that are to be compared.

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/workerwire"
+	"github.com/tallyboard/tallyboard/internal/host/trouble"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -205,6 +206,7 @@ func (c *Copy) OpenToProve() (*Set, error) {
 
 // Open returns a set on which models can be run too. It cannot be enrolled or compared, nor its counts encrypted.
 func (c *Copy) Open() (*Set, error) {
+	trouble.StopOnUnreadablePages()
 	s, err := c.OpenToProve()
 	if err != nil {
 		return nil, err

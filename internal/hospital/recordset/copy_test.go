@@ -57,7 +57,7 @@ targets = [{ label = 'lesion', mask = { input = 'scan', axes = 2 } }]`)))
 	}
 	for i, file := range copied.Data {
 		content := lt.Must(os.ReadFile(fmt.Sprint("/proc/self/fd/", file.Fd())))
-		if bytes.Contains(content, []byte("patient-")) || bytes.Contains(content, set.Records.IDHashes[0][:]) || bytes.Contains(content, set.anchorSeed[:]) {
+		if bytes.Contains(content, []byte("patient-")) || bytes.Contains(content, set.Records.IDHashes[0][:]) || bytes.Contains(content, new(set.anchorSeed(set.secrets.keyAlone))[:]) || bytes.Contains(content, new(set.anchorSeed(set.secrets.withRecords))[:]) {
 			t.Errorf("file %d has an id, or the seed of the anchors", i)
 		}
 	}

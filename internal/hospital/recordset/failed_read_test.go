@@ -1,6 +1,8 @@
 package recordset
 
 import (
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,19 +12,25 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
 
-// A page beyond the end of a file gives the same signal as one that the disk cannot read.
-func TestATableThatCannotBeReadGivesAnErrorAndNoCrash(t *testing.T) {
-	if bugtest.StillOpen(t, "R91") {
+// R91. A page beyond the end of a file gives the same signal as one that the disk cannot read.
+func TestATableThatCannotBeReadStopsTheProcessInPlainWords(t *testing.T) {
+	const isReader = "READS_A_FAILING_DISK"
+	if os.Getenv(isReader) == "" {
+		reader := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		reader.Env = append(os.Environ(), isReader+"=1", "TMPDIR="+t.TempDir())
+		output, err := reader.CombinedOutput()
+		if reader.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "check the data folder's disk") || strings.Contains(string(output), "goroutine") {
+			t.Errorf("it gave %v:\n%.300s", err, output)
+		}
 		return
 	}
 	check := func(err error) {
 		if err != nil {
-			bugtest.SetUpFailed(t, err)
+			t.Fatal(err)
 		}
 	}
 	terms := challenge.File{Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1}}
@@ -39,7 +47,7 @@ func TestATableThatCannotBeReadGivesAnErrorAndNoCrash(t *testing.T) {
 	set, err := loader.Load(t.Context(), tableOf(t, model.MaxBatch), ledger.TestPanel("sepsis"), spec)
 	check(err)
 	if len(set.tables) == 0 {
-		bugtest.SetUpFailed(t, "the table is not on disk")
+		t.Fatal("the table is not on disk")
 	}
 	defer set.Read()()
 	_, err = set.Integers.Count(prepared.Proved)

@@ -26,7 +26,7 @@ import (
 )
 
 // A Set is this hospital's records on one panel, with the secrets that tie its reports
-// to them. The secrets derive from the identity key. Its records are immutable, and it is safe for concurrent use.
+// to them. The secrets derive from the identity key and the records. Its records are immutable, and it is safe for concurrent use.
 type Set struct {
 	panel string
 	Spec  *wire.ChallengeSpec
@@ -43,11 +43,11 @@ type Set struct {
 	Commitment  []byte
 	Subgroups   []uint64 // their sizes, rounded, which are public
 	classCounts []uint64
-	anchorSeed  [32]byte
+	secrets     secrets
 	statement   *tally.Statement // about the class counts
 
 	idColumn  string           // that its loader was given, which an enrolled set's ids need not come from
-	rival     *rivalIDs        // or nil
+	rival     []rivalIDs       // or nil
 	looseIDs  records.LooseIDs // if its loader keeps those; they may be from a column that was passed over at its enrolment
 	compared  *sync.Map        // the outcome of each comparison with another set
 	copied    *lazyCopy
@@ -136,7 +136,7 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{compared: new(sync.Map), copied: new(lazyCopy), panel: panel, Spec: spec, Records: loaded, anchorSeed: l.key.Derive("anchor seed", l.consortium, []byte(panel))}
+	s := &Set{compared: new(sync.Map), copied: new(lazyCopy), panel: panel, Spec: spec, Records: loaded}
 	if table.file != nil {
 		s.tables = []*tableFile{table}
 	} else {
@@ -147,6 +147,7 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	defer s.Read()()
 	commitment := loaded.Commitment(l.key.Derive("commitment salt", l.consortium, []byte(panel)))
 	s.Commitment = commitment[:]
+	s.secrets = secrets{consortium: l.consortium, keyAlone: l.key, withRecords: l.key.WithRecords(loaded.Digest())}
 	if l.loosens {
 		s.looseIDs = records.Loosen(loaded.IDs)
 	}
@@ -270,8 +271,9 @@ func (s *Set) Matches(e *wire.Enrolment) bool {
 		(s.featuresHash == nil || bytes.Equal(s.featuresHash, e.FeatureCommitments))
 }
 
-func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
-	classCounts, err := key.Enrol(s.statement, s.classCounts, s.anchorSeed)
+// Enrolment returns the entry that enrols the set while a version of the rules is in force.
+func (s *Set) Enrolment(key *tally.Key, revision, rules uint32) (*wire.Enrol, error) {
+	classCounts, err := key.Enrol(s.statement, s.classCounts, s.anchorSeed(s.secrets.under(rules)))
 	if err != nil {
 		return nil, err
 	}

@@ -127,5 +127,6 @@ func (s *Set) Encrypt(form *ledger.Form, counts []uint64, seed [auditlog.SeedSiz
 	if err != nil {
 		return nil, err
 	}
-	return form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)
+	statement.SplitsSeed = true
+	return form.Key.SeededReport(statement, counts, s.openAnchors(form), seed)
 }

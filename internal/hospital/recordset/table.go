@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/trouble"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -29,7 +30,7 @@ const (
 )
 
 // A tableFile keeps a table's values in a file that has no name, as large images are kept. A sandbox reads a batch of it at a time.
-// The hospital maps it, so a disk that fails ends the process, and never changes a count. It is a [records.Overflow],
+// The hospital maps it, so a disk that fails stops the process, and never changes a count. It is a [records.Overflow],
 // and immutable once it is mapped. The file and the mapping go when it is collected.
 type tableFile struct {
 	folder     string
@@ -96,6 +97,7 @@ func mapTable[T plain](f *tableFile) ([]T, error) {
 		f.err = f.file.Sync() // a write that failed later would otherwise read back as zeros
 	}
 	if f.err == nil {
+		trouble.StopOnUnreadablePages()
 		f.mapping, f.err = unix.Mmap(int(f.file.Fd()), 0, f.bytes, unix.PROT_READ, unix.MAP_SHARED)
 	}
 	if f.err != nil {

@@ -1,7 +1,6 @@
 package recordset
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,32 +23,55 @@ type rivalIDs struct {
 
 func (l Loader) findRivalIDs(path string, s *Set) {
 	s.idColumn = l.idColumn
-	rival := &rivalIDs{column: s.Records.RivalIDs}
-	if s.Records.Schema.Version1 && (!s.HasIDs() || !records.SameIDColumn(l.idColumn, "")) {
-		rival.column, rival.named = cmp.Or(l.idColumn, records.IDColumn), true
-	} else if rival.column == "" || l.idColumn != "" {
-		return
+	columns := s.Records.RivalIDs
+	if l.idColumn != "" {
+		columns = nil
+		if s.Records.Schema.Version1 && (!s.HasIDs() || !records.SameIDColumn(l.idColumn, "")) {
+			columns = []string{l.idColumn}
+		}
 	}
-	if ids, err := records.LoadIDs(path, rival.column); err == nil {
-		rival.ids = records.Loosen(ids)
+	for _, column := range columns {
+		rival := rivalIDs{column: column, named: records.SameIDColumn(column, l.idColumn) && (l.idColumn != "" || !s.HasIDs())}
+		if ids, err := records.LoadIDs(path, column); err == nil {
+			rival.ids = records.Loosen(ids)
+		}
+		if rival.ids != nil || s.HasIDs() || l.idColumn == "" {
+			s.rival = append(s.rival, rival)
+		}
+		if rival.ids != nil && rival.named {
+			s.looseIDs = rival.ids
+		}
 	}
-	if rival.ids != nil || s.HasIDs() {
-		s.rival = rival
+}
+
+// possibleIDs returns each column that may have the patients' ids.
+func (s *Set) possibleIDs() []records.LooseIDs {
+	columns := []records.LooseIDs{s.looseIDs}
+	for _, r := range s.rival {
+		columns = append(columns, r.ids)
 	}
-	if rival.ids != nil && rival.named {
-		s.looseIDs = rival.ids
-	}
+	return columns
+}
+
+// PassedOver reports whether a column that may have the patients' ids, and that was not enrolled, has this one.
+func (s *Set) PassedOver(id string) bool {
+	loose := records.Loosen([]string{id})
+	return slices.ContainsFunc(s.rival, func(r rivalIDs) bool { return loose.Shared(r.ids) > 0 })
 }
 
 // DoubtOfIDs says why the ids that were enrolled may not be the patients', if the file has another column that may be.
 func (s *Set) DoubtOfIDs() error {
-	switch {
-	case s.rival == nil:
+	if s.rival == nil {
 		return nil
-	case s.HasIDs():
-		return fmt.Errorf(`it is enrolled under the column "id", and the patients' ids may be in %q; if they are in "id", write id_column = "id" in the challenge's table`, s.rival.column)
 	}
-	return fmt.Errorf("it was enrolled without its column %q", s.rival.column)
+	return s.doubtOver(s.rival[0])
+}
+
+func (s *Set) doubtOver(r rivalIDs) error {
+	if s.HasIDs() {
+		return fmt.Errorf(`it is enrolled under the column "id", and the patients' ids may be in %q; if they are in "id", write id_column = "id" in the challenge's table`, r.column)
+	}
+	return fmt.Errorf("it was enrolled without its column %q", r.column)
 }
 
 // Locate returns the places of the records of some patients, rising, as these limits tell patients. It passes over
@@ -62,12 +84,13 @@ func (s *Set) Locate(ids []string, l settings.Limits) ([]int, error) {
 		return nil, errors.New("id_column has changed since it was read")
 	}
 	places, loose := s.PlacesOf(ids), records.Loosen(ids)
-	switch r := s.rival; {
-	case r == nil && !s.HasIDs():
+	for _, r := range s.rival {
+		if (r.named || l.IDColumn == "") && (r.ids == nil || len(places)+r.ids.Shared(loose) > 0) {
+			return nil, s.doubtOver(r)
+		}
+	}
+	if !s.HasIDs() && !slices.ContainsFunc(s.rival, func(r rivalIDs) bool { return r.named }) {
 		return nil, ErrNoIDs
-	case r == nil || (!r.named && l.IDColumn != "") || (r.ids != nil && len(places)+r.ids.Shared(loose) == 0):
-	default:
-		return nil, s.DoubtOfIDs()
 	}
 	if !l.AllowLookAlikeRecords && s.looseIDs.Shared(loose) > len(places) {
 		return nil, errors.New("it has such an id apart from case, spaces or a decimal comma; withdraw that spelling too, or if it is another patient's, set allow_look_alike_records = true")

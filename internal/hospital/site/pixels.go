@@ -2,12 +2,21 @@ package site
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
+
+// pixelsFolder, in the data folder, has the answer of [Site.KeepsFirstPixels] for each panel.
+const pixelsFolder = "first-pixels"
 
 // MayBeOfVersion1Images reports whether version 1 could have admitted these terms, for large images.
 func MayBeOfVersion1Images(spec *wire.ChallengeSpec) bool {
@@ -15,20 +24,84 @@ func MayBeOfVersion1Images(spec *wire.ChallengeSpec) bool {
 }
 
 // KeepsFirstPixels reports whether the hospital's large JPEG images on a panel must keep the pixels that version 1 gave them.
-// Their commitment is to the files, and so cannot say. The board can: they must if any score of version 1 covers them.
+// Their commitment is to the files, and so cannot say. The ledger is asked once, and its answer is kept, so that no later score changes it.
 func (s *Site) KeepsFirstPixels(ctx context.Context, panel string, spec *wire.ChallengeSpec) (bool, error) {
 	if !MayBeOfVersion1Images(spec) {
 		return false, nil
 	}
-	ctx, cancel := s.Limit(ctx, 3)
-	defer cancel()
-	read := s.Client.Leaderboard
-	if panel == ledger.FinalPanel(spec.Name) {
-		read = s.Client.FinalBoard
+	return decideOnce(filepath.Join(s.Data, pixelsFolder, panel), func() (bool, error) {
+		return mayHaveServedVersion1(panel,
+			func(query *wire.Query) (*ledger.View, error) { return s.Read(ctx, query) },
+			func() ([]uint64, error) { return s.scoresWithFirstFigures(ctx, panel) })
+	})
+}
+
+// decideOnce returns the answer that a file has, or else a new one. That is on disk before anybody acts on it.
+func decideOnce(path string, decide func() (bool, error)) (bool, error) {
+	kept, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
-	board, err := read(ctx, spec.Name)
+	if answer, err := strconv.ParseBool(string(kept)); err == nil {
+		return answer, nil
+	}
+	answer, err := decide()
+	if err == nil {
+		err = durable.MkdirAll(filepath.Dir(path), 0o700)
+	}
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(board.Scores, func(row *score.Score) bool { return row.FiguresVersion == 1 && slices.Contains(row.Hospitals, s.Name) }), nil
+	return answer, durable.WriteFile(path, fmt.Append(nil, answer), 0o600)
+}
+
+// mayHaveServedVersion1 reports whether a tally on the panel that began under version 1 of the rules is pending, or is among some published ones.
+// A tally's format says when it began. Its figures do not, since a second score and a finalist keep those of their submission.
+func mayHaveServedVersion1(panel string, read func(*wire.Query) (*ledger.View, error), published func() ([]uint64, error)) (bool, error) {
+	view, err := read(&wire.Query{About: &wire.Query_Consortium{Consortium: &wire.Empty{}}})
+	if err != nil {
+		return false, err
+	}
+	agenda, err := view.Agenda()
+	if err != nil {
+		return false, err
+	}
+	numbers, err := published() // after the agenda, so that a tally which is published meanwhile is in one of them
+	if err != nil {
+		return false, err
+	}
+	for _, number := range slices.Sorted(slices.Values(slices.Concat(numbers, agenda.Collecting, agenda.Decrypting))) {
+		view, err := read(&wire.Query{About: &wire.Query_Tally{Tally: number}})
+		if err != nil {
+			return false, err
+		}
+		t, err := view.Tally(number)
+		if err != nil || t.ReportFormat > 1 { // as that of every later one is
+			return false, err
+		}
+		if t.Panel == panel {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// scoresWithFirstFigures returns the tallies of the published scores that cover this hospital and have version 1 of the figures.
+func (s *Site) scoresWithFirstFigures(ctx context.Context, panel string) (numbers []uint64, _ error) {
+	ctx, cancel := s.Limit(ctx, 3)
+	defer cancel()
+	name, read := ledger.ChallengeOf(panel), s.Client.Leaderboard
+	if panel == ledger.FinalPanel(name) {
+		read = s.Client.FinalBoard
+	}
+	board, err := read(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range board.Scores {
+		if row.FiguresVersion == 1 && slices.Contains(row.Hospitals, s.Name) {
+			numbers = append(numbers, row.Tally)
+		}
+	}
+	return numbers, nil
 }

@@ -46,7 +46,7 @@ func TestNothingThatFollowsFromADamagedCopyLeaves(t *testing.T) {
 		copied.Close()
 
 		form := ledger.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: &wire.Enrolment{Key: ht.Key.Public(), Commitment: set.Commitment, Records: 3}, Key: tallytest.New(4, 3).Key}
-		for _, anchor := range lt.Must(form.Key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, ledger.TestPanel(spec.Name), spec, form.Enrolment)), lt.Must(set.Enrolment(form.Key, 0)).ClassCounts)) {
+		for _, anchor := range lt.Must(form.Key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, ledger.TestPanel(spec.Name), spec, form.Enrolment)), lt.Must(set.Enrolment(form.Key, 0, 3)).ClassCounts)) {
 			form.Enrolment.Anchors = append(form.Enrolment.Anchors, anchor.Ciphertext[:]...)
 		}
 		form.Tally = &wire.Tally{Id: wire.Hash(nil), Proof: due, Sampling: &wire.Sampling{Stride: 2, RareStride: 2}, NoiseWidth: 63, ReportFormat: 2}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
@@ -108,6 +109,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 	}
 
 	var sample coin.Value
+	seedApart := tally.SeedApart(t.seed)
 	both, either := errgroup.WithContext(ctx)
 	if asker := t.coordinator; isSampled {
 		both.Go(func() (err error) {
@@ -122,14 +124,14 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 		}
 		owed, seed, err := lender.Seed(ctx)
 		if err == nil {
-			t.form, t.seed = owed, seed
+			t.form, seedApart = owed, seed
 		}
 		return err
 	})
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	if err := t.proof.Begin(ctx, form, sample, t.seed); err != nil {
+	if err := t.proof.Begin(ctx, form, sample, seedApart); err != nil {
 		return nil, err
 	}
 	draft.Inference, err = t.runStages(ctx, work)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -30,10 +31,11 @@ func (l *Loan) Job() Job {
 	return l.job
 }
 
-// Seed waits until the ledger asks for the report, and returns the seed of its ciphertexts, which a proof of inference needs.
+// Seed waits until the ledger asks for the report, and returns the seed of just those ciphertexts that a proof of inference covers.
+// With that of the rest, the other machine could test guesses at the noise and at who has withdrawn.
 func (l *Loan) Seed(ctx context.Context) ([32]byte, error) {
 	_, err := l.owedTask(ctx)
-	return l.seed, err
+	return tally.SeedApart(l.seed), err
 }
 
 func (l *Loan) owedTask(ctx context.Context) (*task, error) {

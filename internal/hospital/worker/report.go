@@ -57,7 +57,8 @@ func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
 	}
 	noise := t.coordinator.(KeyHolder).Noise(counts)
 	t.alterNoise(noise)
-	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: slices.Clone(t.seed[:]), Apart: t.form.Tally.Proof != nil, Counts: t.form.Plaintext(counts, noise), Withdrawn: withdrawn}
+	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: slices.Clone(t.seed[:]), Apart: t.form.Tally.Proof != nil, SplitsSeed: t.form.Tally.Proof != nil,
+		Counts: t.form.Plaintext(counts, noise), Withdrawn: withdrawn}
 	encrypted, err := t.set.Encrypt(&t.form, kept.Counts, t.seed)
 	return &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Withdrawn: withdrawn, Kept: kept}, err
 }

@@ -40,7 +40,7 @@ func TestAScoreWithNoiseIsComparedExactly(t *testing.T) {
 		}
 		answers[0].BySet = bySet
 		spoil(s, keys)
-		player.RebuildNoise(c.Trust.ID, keys, []player.Question{{Hospitals: []int{0, 1, 2, 3, 4}, Noise: noiseQuestion(s)}}, answers)
+		player.RebuildNoise(c.Trust.ID, keys, func(_, hospital int) *identity.Key { return keys[hospital] }, []player.Question{{Hospitals: []int{0, 1, 2, 3, 4}, Noise: noiseQuestion(s)}}, answers)
 		if err := checkCounts(s, answers[0]); (err == nil) != (name == "") {
 			t.Errorf("%q: %v", name, err)
 		}

@@ -127,10 +127,10 @@ func TestAFinalCountsTheFinalistsThatWereSetAside(t *testing.T) {
 	for _, n := range c.Members[:2] {
 		c.succeed("", "member", "set-aside", fmt.Sprint(final.Tallies[0]), "--reason", "overrun", "--config", n.Config())
 	}
-	c.expect("scoring the finalists; the members set 1 aside", "final", "show", "--challenge", "sepsis")
+	c.expect("scoring the finalists; 1 set aside", "final", "show", "--challenge", "sepsis")
 	c.Hospitals[0].Resume()
 	c.awaitFinal(func(f *client.Final) bool { return f.Published == 1 })
-	c.expect("1 of 1 scores are published; the members set 1 aside", "final", "show", "--challenge", "sepsis")
+	c.expect("1 of 1 scores are published; 1 set aside", "final", "show", "--challenge", "sepsis")
 }
 
 // skipToward moves the clocks of all members, which must be rogues, to a few seconds before a time, and returns when they will reach it.

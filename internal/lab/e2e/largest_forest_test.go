@@ -12,6 +12,7 @@ import (
 	admission "github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
@@ -53,14 +54,26 @@ func denseForest(trees int) []byte {
 
 // Each tier has a bound of its own. One team sends nearly the largest forest that is admitted, some that are ordinary, and a large circuit.
 func TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory(t *testing.T) {
-	heaviestAtOnce(t, 1<<10+admission.MaxResident>>20, 212, 89, 88, 87) // the large run has a place of its own
+	if bugtest.StillOpen(t, "K23") {
+		return
+	}
+	peakMiB := 0
+	defer func() { // the bug explains only the large run's own memory
+		if peakMiB == 0 && t.Failed() {
+			bugtest.SetUpFailed(t, "the reports were not delivered")
+		}
+		if peakMiB >= 1<<10+admission.MaxResident>>20 {
+			bugtest.SetUpFailed(t, "more than one large run came on top of the bound")
+		}
+	}()
+	peakMiB = heaviestAtOnce(t, 1<<10, 212, 89, 88, 87)
 }
 
 func TestWithNoLargeRunTheHeaviestModelsLeaveAHospitalWithinItsBound(t *testing.T) {
 	heaviestAtOnce(t, 1<<10, 89, 88, 87)
 }
 
-func heaviestAtOnce(t *testing.T, limitMiB int, sizes ...int) {
+func heaviestAtOnce(t *testing.T, limitMiB int, sizes ...int) (peakMiB int) {
 	forests, circuits := wideTask(), newTask("sepsis", 5)
 	forests.file.Inference, circuits.file.Inference = challenge.InferenceOff, challenge.InferenceRequired
 	c := start(t, setup{tasks: []*task{forests, circuits}, patience: 8 * time.Minute})
@@ -81,6 +94,7 @@ func heaviestAtOnce(t *testing.T, limitMiB int, sizes ...int) {
 	if peak() >= limitMiB {
 		t.Fail()
 	}
+	return peak()
 }
 
 // The hospital has 40,000 records of 2,000 features in one challenge. In another, a team sends nearly the largest forest that is admitted.

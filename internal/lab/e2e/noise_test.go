@@ -17,12 +17,15 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/probe"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -44,6 +47,24 @@ func (c *cluster) checkNoisyCounts(m *model, s *score.Score) {
 	}
 }
 
+// noiseKeyOf returns the key from which a hospital must have drawn its noise for a tally.
+func (c *cluster) noiseKeyOf(n *local.Node, number uint64) *identity.Key {
+	view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Tally{Tally: number}})
+	ok(c.t, err)
+	t := lt.Must(view.Tally(number))
+	if t.ReportFormat < 3 {
+		return c.keyOf(n)
+	}
+	name := ledger.ChallengeOf(t.Panel)
+	view, err = c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
+	ok(c.t, err)
+	listed := lt.Must(settings.Listings(lt.Must(hospital.ReadConfig(n.Config())).Joined()))
+	l := listed[slices.IndexFunc(listed, func(l settings.Listing) bool { return l.Panel == t.Panel })]
+	schema := challenge.SchemaOn(t.Panel, lt.Must(view.Challenge(name)).Spec)
+	schema.Scratch = c.t.TempDir()
+	return c.keyOf(n).WithRecords(lt.Must(records.Load(l.Path, schema)).Digest())
+}
+
 // withTheirNoise adds up the noised counts of a score's hospitals, each with the noise that its key and the score's coin give.
 // The last counts are sums, if any widths are given for such.
 func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []uint64, ofSums ...privacy.Width) (sum []int64) {
@@ -55,7 +76,7 @@ func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []u
 		sum = append(sum, make([]int64, len(counts)-len(sum))...)
 		mirrored := tally.Mirrored([tally.CoinSize]byte(coin), c.keyOf(c.Hospitals[h]).Public(), len(counts))
 		widths := append(slices.Repeat([]privacy.Width{width}, len(counts)-len(ofSums)), ofSums...)
-		for i, drawn := range ledger.DrawNoise(c.keyOf(c.Hospitals[h]), c.Trust.ID, id, width, counts, ofSums...) {
+		for i, drawn := range ledger.DrawNoise(c.noiseKeyOf(c.Hospitals[h], s.Tally), c.Trust.ID, id, width, counts, ofSums...) {
 			noise := int64(drawn) - 4*int64(widths[i])
 			if s.Privacy.Study {
 				noise = int64(drawn) - 14*int64(widths[i].Stated())

@@ -83,7 +83,7 @@ func (c *trial) sumWithSkew(plan *training.Plan, round *wire.Tally, weights []in
 	sum, bound := make([]uint64, plan.Parameters), 2*privacy.Tail*uint64(round.NoiseWidth)
 	for h, n := range c.Hospitals {
 		key := c.keyOf(n)
-		counts := plan.Counts(round.Round, weights, c.data.Training[h], key.Derive("training secret", c.Trust.ID, round.Id))
+		counts := plan.Counts(round.Round, weights, c.data.Training[h], c.noiseKeyOf(n, round.Number).Derive("training secret", c.Trust.ID, round.Id))
 		for i, mirrored := range tally.Mirrored([tally.CoinSize]byte(round.Result.Coin), key.Public(), len(sum)) {
 			noise := counts[len(sum)+i]
 			if h == 0 {

@@ -8,9 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // withWithdrawals lets three patients withdraw at each hospital, and gives the first enough records for that.
@@ -166,4 +169,46 @@ func TestAWithdrawalSucceedsOnlyOnceARunningNodeHasHeededIt(t *testing.T) {
 	k.forget(0, "700")
 	k.forget(0, "701")
 	c.scoreOver(5, c.submit(k.linear(0)))
+}
+
+// F140, F320.
+func TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt(t *testing.T) {
+	k := newTask("sepsis", 5).withNoise(3, 20).withWithdrawals()
+	c := start(t, setup{tasks: []*task{k}})
+	n := c.Hospitals[0]
+	oldSettings, err := os.ReadFile(n.Config())
+	ok(t, err)
+	restore := func() {
+		n.Kill()
+		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Remove(filepath.Join(n.Folder, n.Name+".withdrawn.txt")), os.WriteFile(n.Config(), oldSettings, 0o600), n.Start()))
+	}
+	for i := range 8 {
+		c.scoreOver(5, c.submit(k.linear(i)))
+	}
+	c.succeed("sepsis", "hospital", "withdraw", "--config", n.Config(), "700")
+	k.forget(0, "700")
+	c.scoreOver(5, c.submit(k.linear(8)))
+	restore()
+	c.awaitLog(n, "1 patients had withdrawn from this hospital")
+
+	memo := func() string {
+		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: n.Name}})
+		ok(t, err)
+		record, err := view.Hospital(n.Name)
+		ok(t, err)
+		return string(record.Memo)
+	}
+	n.Stop()
+	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(false) })
+	c.succeed("", "hospital", "enrol", "--config", n.Config())
+	c.succeed("", "hospital", "withdraw", "--config", n.Config(), "700", "701")
+	before := memo()
+	ok(t, n.Start())
+	for memo() == before {
+		wait.For(c.ctx, 100*time.Millisecond)
+	}
+	restore()
+	c.fail("these records were retired", "hospital", "enrol", "--config", n.Config())
+	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(true) })
+	c.fail("2 patients had withdrawn from this hospital", "hospital", "enrol", "--config", n.Config())
 }

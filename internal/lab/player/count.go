@@ -42,10 +42,10 @@ func (q *NoiseQuestion) Widths() []privacy.Width {
 	return append(slices.Repeat([]privacy.Width{q.Width}, q.Counts-len(q.OfSums)), q.OfSums...)
 }
 
-// RebuildNoise adds to the results of [Answer] the noise that the hospitals with these identity keys
+// RebuildNoise adds to the results of [Answer] the noise that the hospitals with these keys
 // must have drawn, mirrored as the score's coin says. The draws follow from those keys and the counts in the
 // clear, and from nothing that a node wrote.
-func RebuildNoise(consortium []byte, keys map[int]*identity.Key, questions []Question, answers []clear.Result) {
+func RebuildNoise(consortium []byte, keys map[int]*identity.Key, noiseKey func(arrival, hospital int) *identity.Key, questions []Question, answers []clear.Result) {
 	for i, q := range questions {
 		if q.Noise == nil || q.Noise.Counts > len(answers[i].Counts) {
 			continue
@@ -53,8 +53,8 @@ func RebuildNoise(consortium []byte, keys map[int]*identity.Key, questions []Que
 		answers[i].Noise = make([]uint64, q.Noise.Counts)
 		widths := q.Noise.Widths()
 		for place, counts := range answers[i].BySet {
-			key := keys[q.Hospitals[place]]
-			mirrored := mirroredBy(q.Noise.Coin, key.Public(), q.Noise.Counts)
+			key := noiseKey(q.Arrival, q.Hospitals[place])
+			mirrored := mirroredBy(q.Noise.Coin, keys[q.Hospitals[place]].Public(), q.Noise.Counts)
 			for j, noise := range ledger.DrawNoise(key, consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:], q.Noise.OfSums...) {
 				if mirrored[j] {
 					noise = widths[j].Bound() - noise
@@ -62,6 +62,19 @@ func RebuildNoise(consortium []byte, keys map[int]*identity.Key, questions []Que
 				answers[i].Noise[j] += noise
 			}
 		}
+	}
+}
+
+// noiseKeys returns the key from which a hospital draws its noise for an arrival, given the identity keys.
+func (p *player) noiseKeys(keys map[int]*identity.Key) func(arrival, hospital int) *identity.Key {
+	made := map[[2]int]*identity.Key{}
+	return func(arrival, hospital int) *identity.Key {
+		challenge := p.Plan.Arrivals[arrival].Challenge
+		set := [2]int{challenge, hospital}
+		if made[set] == nil {
+			made[set] = keys[hospital].WithRecords(p.World.TestSet(challenge, hospital).Digest())
+		}
+		return made[set]
 	}
 }
 

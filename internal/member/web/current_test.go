@@ -116,7 +116,7 @@ func TestAHeldSubmissionCountsItsHospitalsOnce(t *testing.T) {
 		vouch.Reports = append(vouch.Reports, lt.MadeUp(2, seat, ""))
 	}
 	m.Accept(m.Vouches(m.Quorum(), vouch)...)
-	m.says("/submissions/2", http.StatusOK, "4 of 5 hospitals have reported; a score needs at least 5.")
+	m.says("/submissions/2", http.StatusOK, "4 of 5 hospitals have reported; a score needs at least 5; ask the operators of h")
 }
 
 func TestATrailingSlashLeadsToThePageAndNeverToAnotherSite(t *testing.T) {

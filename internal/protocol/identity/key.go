@@ -99,6 +99,11 @@ func (k *Key) Derive(purpose string, parts ...[]byte) [32]byte {
 	return [32]byte(secret)
 }
 
+// WithRecords returns a key for the secrets that must take a digest of a hospital's records too, so that a thief of its identity key lacks them.
+func (k *Key) WithRecords(digest [32]byte) *Key {
+	return KeyFromSeed(k.Derive("with records", digest[:]))
+}
+
 func (k *Key) deriveSigner(purpose string) ed25519.PrivateKey {
 	seed := k.Derive(purpose)
 	return ed25519.NewKeyFromSeed(seed[:])

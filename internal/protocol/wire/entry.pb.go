@@ -4674,6 +4674,7 @@ type Working struct {
 	Failures      []uint64               `protobuf:"varint,101,rep,packed,name=failures,proto3" json:"failures,omitempty"`              // those that keep failing outside the sandbox, which no team can bring about
 	StuckOn       uint64                 `protobuf:"varint,2801,opt,name=stuck_on,json=stuckOn,proto3" json:"stuck_on,omitempty"`       // the oldest submission that waits for it, if more time would not help with that
 	Memo          []byte                 `protobuf:"bytes,3300,opt,name=memo,proto3" json:"memo,omitempty"`                             // replaces the hospital's, unless it is empty
+	Retired       []string               `protobuf:"bytes,3440,rep,name=retired,proto3" json:"retired,omitempty"`                       // with a memo: all the challenges on which it has stopped reporting until its operator acts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4739,6 +4740,13 @@ func (x *Working) GetStuckOn() uint64 {
 func (x *Working) GetMemo() []byte {
 	if x != nil {
 		return x.Memo
+	}
+	return nil
+}
+
+func (x *Working) GetRetired() []string {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -6308,14 +6316,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
 	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
 	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\x121\n" +
-	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"\x93\x01\n" +
+	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"\xae\x01\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
 	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1a\n" +
 	"\bfailures\x18e \x03(\x04R\bfailures\x12\x1a\n" +
 	"\bstuck_on\x18\xf1\x15 \x01(\x04R\astuckOn\x12\x13\n" +
-	"\x04memo\x18\xe4\x19 \x01(\fR\x04memo\"L\n" +
+	"\x04memo\x18\xe4\x19 \x01(\fR\x04memo\x12\x19\n" +
+	"\aretired\x18\xf0\x1a \x03(\tR\aretired\"L\n" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +

@@ -26,16 +26,16 @@ from tallyboard.results import Challenge
 # CatBoost takes no NaN for a category, so its users write some word in each gap.
 GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "unknown", "Unknown", "None", "NA", "NaN", "<NA>", "", "?", "-1"]
 GAP_WORDS += ["N/A", "n/a", "#N/A", "na", "null", "NULL", "."]
+GAP_WORDS += [
+    case(word.replace(" ", space))
+    for word in ("unknown", "unk", "not recorded", "not known", "not available", "not reported", "missing value")
+    for space in " _"
+    for case in (str.lower, str.upper, str.title, str.capitalize)
+]
+GAP_WORDS = list(dict.fromkeys(GAP_WORDS))
 _UNSEEN = "a word that no model has seen"
 _MOST_CASES = 50_000
 _MIXER = 0x4906BA494954CB65  # a statistic's key is a word's hash times the square of this
-
-
-def misspelt(category: str, feature: str) -> ConversionError:
-    return ConversionError(
-        f"the model does not know the category {category} of {feature}, and knows one that the challenge lacks. "
-        "Spell them as the challenge does, and fit it again"
-    )
 
 
 def _spellings(category: str, categories: list[str]) -> list[str]:
@@ -64,6 +64,8 @@ class Categorical:
         self.words = {name: [_UNSEEN, *challenge.categories[name]] for name in names}
         """By feature, the word for a gap and then that for each category."""
         self._gapless: list[str] = []
+        self.lacks: list[tuple[str, str | None]] = []
+        """Each feature and category, or None for a gap, that the model may know by some word of its own."""
         self.words = {name: self._spelt(name) for name in names}
         if self._gapless:
             listed = ", ".join(self._gapless)
@@ -105,11 +107,13 @@ class Categorical:
                 )
             spelt.append(words[0] if words else category)
             lost += [] if words else [category]
-        if lost and held - set(hashes.values()):
-            raise misspelt(lost[0], name)
+        has_stranger = bool(held - set(hashes.values()))
+        self.lacks += [(name, category) for category in lost if has_stranger]
         if name not in self._challenge.may_be_missing:
             return [_UNSEEN, *spelt]
         gap = next(known([word for word in GAP_WORDS if word not in spelt]), _UNSEEN)
+        if gap == _UNSEEN and has_stranger:
+            self.lacks.append((name, None))
         if gap == _UNSEEN and next(known(spelt), None):
             self._gapless.append(name)
         return [gap, *spelt]

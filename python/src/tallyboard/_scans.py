@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+from tallyboard._palettes import Palette
 from tallyboard.errors import SetupError
 
 Values = npt.NDArray[Any]
@@ -42,6 +43,8 @@ class Scan:
     """What it was read from, in words. Two of one form have their sides in the same order."""
     items: Sequence["Scan"] = ()
     """What was stacked to make it."""
+    palette: Palette | None = None
+    """That of which a mask's values are the indices."""
 
     def aligned_with(self, other: "Scan") -> "Scan":
         """Returns this mask with its sides turned and flipped as the other's are. It must have the same voxels.
@@ -143,6 +146,11 @@ def channels(scan: Scan) -> int | None:
     if not all(item.form.startswith(PICTURE) for item in each):
         return None
     return 3 if any(item.values.ndim == 3 for item in each) else 1
+
+
+def palettes(scan: Scan) -> set[Palette]:
+    """Returns those of all a mask's files."""
+    return {scan.palette} if scan.palette else {palette for item in scan.items for palette in palettes(item)}
 
 
 def across_slices(plane: Values, places: Values, stated: float | None = None) -> tuple[float, Values] | None:

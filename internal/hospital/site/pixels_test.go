@@ -1,0 +1,68 @@
+package site
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func scansUnderVersion1() *lt.Consortium {
+	c := lt.NewUnder(1, 4)
+	c.Launch(c.Spec("scans"), []uint64{200, 200, 200, 200, 200}, "ada")
+	return c
+}
+
+// ledgerSays returns the answer for a hospital that some published scores cover.
+func ledgerSays(c *lt.Consortium, panel string, published ...uint64) bool {
+	return lt.Must(mayHaveServedVersion1(panel, func(*wire.Query) (*ledger.View, error) { return c.View(), nil }, func() ([]uint64, error) { return published, nil }))
+}
+
+// F324.
+func TestNoScoreAfterTheSwitchChangesWhichPixelsTheLedgerGives(t *testing.T) {
+	c, panel := scansUnderVersion1(), ledger.TestPanel("scans")
+	first := c.Save("ada", "scans", "first")
+	c.SwitchRules(3)
+	later := c.Save("ada", "scans", "later")
+	if !ledgerSays(c, panel) || ledgerSays(c, ledger.FinalPanel("scans")) {
+		t.Error("a pending submission of version 1 must count for its own panel, and for no other")
+	}
+	c.Collect(first)
+	c.Publish(first)
+	if !ledgerSays(c, panel, later, first) {
+		t.Error("it no longer counts once it is published")
+	}
+	if ledgerSays(c, panel, later) {
+		t.Error("a tally that began after the switch, as a latecomer's second score does, counts")
+	}
+}
+
+// F324.
+func TestTheFirstAnswerAboutPixelsIsKept(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		path := filepath.Join(t.TempDir(), "scans", "test")
+		if _, err := decideOnce(path, func() (bool, error) { return !first, errors.New("no member answers") }); err == nil {
+			t.Error("it decided without the ledger")
+		}
+		for _, answer := range []bool{first, !first} {
+			if lt.Must(decideOnce(path, func() (bool, error) { return answer, nil })) != first {
+				t.Errorf("the answer %t was not kept", first)
+			}
+		}
+	}
+}
+
+func TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade(t *testing.T) {
+	if bugtest.StillOpen(t, "F380") {
+		return
+	}
+	c, panel := scansUnderVersion1(), ledger.TestPanel("scans")
+	atTheUpgrade := ledgerSays(c, panel)
+	if ledgerSays(c, panel, c.Pretend("ada", "scans", "first")) != atTheUpgrade {
+		t.Error("an empty data folder gets another answer")
+	}
+}

@@ -1,0 +1,20 @@
+# F320: a withdrawal never reaches the memo while the hospital has no ready seat
+
+**Status:** fixed
+
+**Found by:** an independent test of a hospital's restores.
+
+## How it showed
+A patient withdrew under `report = false`, with the node running. After a restore from an earlier backup, the next report counted them.
+
+## Cause
+A memo was due only for seats that had passed the gate.
+
+## Fix
+The renewals at a start and every ten minutes go by the terms of the hospital's frozen sets on the ledger.
+
+## Cost
+A memo is a sign of life. So a hospital that has left such a challenge can have scores wait for its silence again, once in ten minutes.
+
+## Tests
+`e2e.TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt`.

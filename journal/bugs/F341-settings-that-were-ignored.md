@@ -1,0 +1,20 @@
+# F341: a challenge's file had settings that were ignored
+
+**Status:** fixed
+
+**Found by:** an independent test of models and records.
+
+## How it showed
+`delta = 0` gave 10⁻⁶, and `scores_per_team = 0` the default. A target of time with `max = 365` was scored over all its follow-up.
+
+## Cause
+Zero stood for a setting that was left out, and a time's grid comes from the sample alone.
+
+## Fix
+Those zeros are refused, and so is a `max` that the sample's times pass.
+
+## Cost
+**Upgrade:** leave those settings out of a challenge's file, which gives the terms that it had.
+
+## Tests
+The new cases in `noise_test.go`, and `challenge.TestAMaxThatTheTimesPassIsNotIgnored`. They have not been run without the fix.

@@ -73,6 +73,41 @@ func TestALaterFinalOnTheSameRecordsLeavesTheFirstItsCohort(t *testing.T) {
 	}
 }
 
+// F302. Two of the first final's six hospitals are down while the later one is sealed over five others, and only one returns.
+func TestAFinalThatWasPassedNeedsNoMoreHospitalsThanBefore(t *testing.T) {
+	for _, from := range []uint32{0, 6} {
+		c := lt.New(4)
+		first, later := c.Spec("first"), c.Spec("later")
+		later.SameRecordsAs = "first"
+		for seat := range uint32(11) {
+			c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
+		}
+		for i, spec := range []*wire.ChallengeSpec{first, later} {
+			closesInAnHour(spec)
+			spec.FinalPatienceMs = spec.StallMs
+			c.Pass(lt.ChallengeMotion(spec))
+			for _, h := range [][]uint32{firstSeats(6), seatsUpTo(from, 11)}[i] {
+				c.Accept(c.Enrol(lt.HospitalName(h), spec.Name, 10, 0), c.EnrolFinal(lt.HospitalName(h), spec.Name, 10))
+			}
+			c.Accept(c.Invite(spec.Name, "ada"), c.Open(spec.Name))
+			c.Save("ada", spec.Name, "model")
+		}
+		c.BlockAt(first.ClosesMs, c.NextProposer())
+		finalist := func(challenge string) uint64 { return lt.Must(c.View().Final(challenge)).Tallies[0] }
+		countReports(c, firstSeats(4), finalist("first"))
+		countReports(c, seatsUpTo(6-from, 11-from), finalist("later"))
+		runFor(c, 70_000)
+		if c.Tally(finalist("later")).Seal == nil {
+			t.Fatal("the later final waits:", whyItWaits(c, finalist("later")))
+		}
+		countReports(c, []uint32{4}, finalist("first"))
+		if cohort := c.Tally(finalist("first")).Seal.GetCohort(); len(cohort) != 5 {
+			t.Errorf("with hospitals %d to 10 in the later final, the first is over %v", from, cohort)
+		}
+		wantCleanAudit(t, c)
+	}
+}
+
 // G6. The last hospital has left sepsis, and is heard only when it reports in the other challenge.
 func TestAHospitalThatWorksOnlyElsewhereIsGoneInTheEnd(t *testing.T) {
 	s := newStage(10, func(spec *wire.ChallengeSpec) { spec.SilenceMs, spec.StallMs = 4000, 8000 })

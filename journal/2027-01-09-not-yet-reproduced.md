@@ -5,7 +5,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | id | what may go wrong | promises |
 | --- | --- | --- |
 | | **Lost data** | |
-| K3 | A recovery that a quorum signs can give up saved submissions and shown scores. With a false `--nothing-lost`, a tally can be sealed twice. | 2, 9, 347 |
 | K18 | A member can take many minutes to come back from a lost disk, and is one of the f faults meanwhile. | 19, 350 |
 | | **Privacy** | |
 | F303 | A hospital's witness lags its reports by up to 5 s. If it then goes back to a snapshot with `original` left in place, and the members to backups, a budget can be spent twice. This one has been seen, in two runs of three. | 85 |
@@ -47,7 +46,6 @@ An independent reading found these. Each should be made as strict as it was, or 
 
 ## Leads from independent tests
 
-- A plan's `--nothing-lost` may ignore members' witnesses, and a rollback across a large growth may silence members while `recover` finds nothing to do.
 - GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.
 - A member that has left, and restarts, may stop before the others release it.

@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"os"
+	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // K14. The operators' word that nothing was lost counts beside intact folders, or beside the hospital's own later report.
@@ -38,4 +41,40 @@ func TestAHospitalThatLosesItsFolderAfterARecoveryThatLostNothingStartsAgain(t *
 	n.Kill()
 	c.wipe(n)
 	c.scoreOver(5, c.submitAs(0, k.linear(3)))
+}
+
+// loseScoreUnseen has a score published after the members' backups, while the first hospital is away. It leaves every node stopped.
+func loseScoreUnseen(t *testing.T) *cluster {
+	c, pending := backUpWhileCollecting(t)
+	c.Hospitals[0].Stop()
+	c.restart(c.Members...)
+	c.scoreOver(6, pending)
+	each(c.nodes(), (*local.Node).Stop)
+	return c
+}
+
+// K3 and F360.
+func TestWitnessesRefuseAFalseWordThatNothingWasLost(t *testing.T) {
+	c := loseScoreUnseen(t)
+	c.recoverFromBackups(func() {
+		for _, n := range c.Members {
+			c.awaitPlan(n)
+			if _, err := n.SignRecovery(c.ctx, &wire.RecoverRequest{NothingLost: true}); err == nil || !strings.Contains(err.Error(), "blocks are lost") {
+				t.Fatalf("signing at %s gives %v", n.Name, err)
+			}
+		}
+	})
+}
+
+// K3
+func TestAFalseWordThatNothingWasLostSumsNothingTwice(t *testing.T) {
+	if bugtest.StillOpen(t, "K3") {
+		return
+	}
+	c := loseScoreUnseen(t)
+	loseWitness(t, c.Members...)
+	c.recoverFromBackups(c.recoverAll)
+	if sets, _ := c.readyFor(c.Hospitals[0]); sets != "" {
+		t.Errorf("a hospital whose report was summed in the lost blocks is ready to report again on %s", sets)
+	}
 }

@@ -121,6 +121,7 @@ func TestAConsortiumGrowsInOneStepAndComesBackFromABackup(t *testing.T) {
 	for _, n := range c.Members {
 		ok(t, os.RemoveAll(n.Data()))
 	}
+	loseWitness(t, c.Members...) // which would rightly tell of any block after the backup
 	c.succeed("is sound", "member", "check-backup", "last")
 	ok(t, os.Rename(filepath.Join(c.Dir, "last"), survivor.Data()))
 	// The founders take themselves for the whole consortium until they are told of the others (X481).

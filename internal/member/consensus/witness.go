@@ -119,6 +119,21 @@ func (s *Signer) IsBehindWitness() bool {
 	return s.witness.isAheadOf(s.testimony())
 }
 
+// Witnessed returns a height that the witness knows to have been decided, since a member votes only on the block after one that it holds.
+// It is 0 if the witness cannot tell, or is of a generation that a recovery has ended.
+func (s *Signer) Witnessed() uint64 {
+	w := s.witness
+	if w == nil {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.garbled || int(w.said.Recoveries) < len(s.generation) {
+		return 0
+	}
+	return uint64(max(w.said.At.Height-1, 0))
+}
+
 // ResetWitness is for a member whose forgotten votes can no longer matter.
 func (s *Signer) ResetWitness() {
 	s.mu.Lock()

@@ -43,9 +43,15 @@ func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*
 	if request.NothingLost && r.isForked() {
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger has forked, and only one of its histories can be kept")
 	}
-	decided := max(r.proved(), r.remindedOf(), plan.Base.Height)
+	decided := plan.Base.Height
+	for _, attendee := range plan.Attendees {
+		decided = max(decided, s.standings[attendee.Member].Decided)
+	}
+	// One attendee's word is enough, since it may have the only witness that is left. A liar can be left out.
 	if request.NothingLost && decided > plan.Base.Height {
-		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d, and these folders end at %d", decided, plan.Base.Height)
+		knowing := s.names(func(other *wire.Standing) bool { return other.GetDecided() == decided })
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d by the word of %s, and these folders end at %d; "+
+			"start a member on a newer folder, or leave out --nothing-lost", decided, list(knowing), plan.Base.Height)
 	}
 	plan.NothingLost = request.NothingLost
 	if request.Sign != "" {
@@ -90,6 +96,12 @@ func (r *Recovery) plan(s *survey) (*wire.RecoveryPlan, error) {
 				member.Card.Name, other.Head.Height, len(other.Recoveries), plan.Base.Height, len(generation))
 		}
 		plan.Attendees = append(plan.Attendees, &wire.Attendee{Member: member.Id, Ticket: other.Ticket, Intact: other.Intact})
+	}
+	// So many intact folders would tell hospitals that nothing is lost.
+	if checkpoint.IntactFolders(plan) > 2*r.Replica.Faulty() {
+		for _, attendee := range plan.Attendees {
+			attendee.Intact = s.canVote(s.standings[attendee.Member])
+		}
 	}
 	return plan, nil
 }

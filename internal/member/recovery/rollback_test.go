@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -197,5 +198,70 @@ func TestAWitnessShowsASnapshotThatLacksEvenOneVote(t *testing.T) {
 	lt.Must(0, os.Truncate(path, 20))
 	if start(snapshot).Intact() {
 		t.Error("a damaged witness counts as one that knows of nothing")
+	}
+}
+
+// witnessVote gives a member a witness that knows of its vote at a height, which its folder lacks.
+func (d *disaster) witnessVote(id int, height uint64) {
+	witness := lt.Must(consensus.OpenWitness(filepath.Join(d.t.TempDir(), "witness")))
+	d.t.Cleanup(func() { witness.Close() })
+	lost, _ := membertest.Replica(d.t, d.Consortium, uint32(id))
+	signer := lt.Must(consensus.OpenSigner(lost.DB, lost.Key, lost.Trust))
+	signer.Tell(witness)
+	lt.Must(0, signer.VoteAbove(height-1))
+	d.members[id].Signer.Tell(witness)
+}
+
+// F360
+func TestNobodySaysThatNothingWasLostAgainstAnyAttendeesWitness(t *testing.T) {
+	for _, beyond := range []uint64{1, 2} {
+		d := newDisaster(t, "cccc")
+		d.witnessVote(3, d.At.Height+beyond)
+		for id, r := range d.members {
+			_, err := r.Recover(t.Context(), &wire.RecoverRequest{NothingLost: true})
+			if lost := beyond > 1; lost != (err != nil) || (lost && !strings.Contains(err.Error(), "m3")) {
+				t.Errorf("with a vote %d beyond the base, member %d gives %v", beyond, id, err)
+			}
+			if status := lt.Must(r.Recover(t.Context(), new(wire.RecoverRequest))); status.Decided != d.At.Height+beyond-1 {
+				t.Errorf("with a vote %d beyond the base, member %d says that the ledger had come to height %d", beyond, id, status.Decided)
+			}
+		}
+		if _, err := d.members[0].Recover(t.Context(), &wire.RecoverRequest{NothingLost: true, Without: []string{"m3"}}); err != nil {
+			t.Errorf("operators cannot leave out a member that lies about its witness: %v", err)
+		}
+	}
+}
+
+// F361. The newcomers alone are a quorum, so no founder finds its own signature on the block that it lacks.
+func TestFoundersThatWentBackToBeforeALargeGrowthCanRecover(t *testing.T) {
+	d := newDisaster(t, "iiii")
+	later := d.Clone()
+	growth := later.Addition(9)
+	growth.Exposed = []string{ledger.ExposedHistory}
+	later.Change(growth)
+	lost := signedBy(later, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+	for id, r := range d.members {
+		lt.Must(0, r.Reminded(lost))
+		if r.remindedOf() == 0 {
+			t.Fatal("it did not take the certificate")
+		}
+		lt.Must(0, d.review(0))
+		status, err := d.members[0].Recover(t.Context(), new(wire.RecoverRequest))
+		problem := d.members[0].Problem()
+		if stopped := id > 0; stopped != strings.Contains(problem, "member recover") || stopped != status.GetMayHaveLost() {
+			t.Fatalf("with %d silent, the problem is %q, and recovering gives %v", id+1, problem, err)
+		}
+	}
+	d.recoverWithoutTheLast()
+}
+
+func TestMembersThatOnlyLagBehindACertificateNeedNoRecovery(t *testing.T) {
+	d := newDisaster(t, "iiii")
+	d.runBlock(3)
+	for _, r := range d.members[:3] {
+		lt.Must(0, r.keepReminder(signedBy(grown(d.Consortium, 1, 7), 1, 2, 3)))
+	}
+	if err := errors.Join(d.review(0), d.sign(0)); wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED || d.members[0].Problem() != "" {
+		t.Errorf("the problem is %q, and recovering gives %v", d.members[0].Problem(), err)
 	}
 }

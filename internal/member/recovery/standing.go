@@ -33,6 +33,7 @@ func (r *Recovery) Standing() *wire.Standing {
 	s := &wire.Standing{
 		Head: r.Replica.Head(), Recoveries: r.Replica.Generation(),
 		Intact: r.Intact(), Ticket: r.Ticket.number(), Problem: r.Problem(),
+		Decided: max(r.proved(), r.remindedOf(), r.Signer.Witnessed()),
 	}
 	// A signature lapses once this member has a newer block, which that plan would give up.
 	if plan, signature := r.Ticket.signed(); proto.Equal(plan.GetBase(), s.Head) {
@@ -101,7 +102,17 @@ func (s *survey) quorum() int { return identity.Quorum(len(s.roster.Members)) }
 
 // canVote reports whether a member may vote in this member's generation.
 func (s *survey) canVote(other *wire.Standing) bool {
-	return other.GetIntact() && checkpoint.Generation(other.Recoveries).Is(s.own.Recoveries)
+	return other.GetIntact() && checkpoint.Generation(other.Recoveries).Is(s.own.Recoveries) && !s.isSilenced(other)
+}
+
+// isSilenced reports whether a member on an intact folder knows of a block that nobody in reach holds, and so signs nothing.
+func (s *survey) isSilenced(other *wire.Standing) bool {
+	for _, holder := range s.standings {
+		if holder.GetHead().GetHeight() >= other.GetDecided() {
+			return false
+		}
+	}
+	return other.GetIntact()
 }
 
 // isGoingOver reports whether a member is at the base of this member's generation, and will vote in it as soon as it has heard of it.
@@ -130,7 +141,8 @@ func (s *survey) problem() string {
 	votes := func(other *wire.Standing) bool { return s.canVote(other) || s.isGoingOver(other) }
 	var (
 		voters  = s.names(votes)
-		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !votes(other) })
+		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !votes(other) && !s.isSilenced(other) })
+		silent  = s.names(func(other *wire.Standing) bool { return !votes(other) && s.isSilenced(other) })
 		away    = s.names(func(other *wire.Standing) bool { return other == nil })
 		begun   = s.names(func(other *wire.Standing) bool {
 			return other.GetHead().GetHeight() > 0 || len(other.GetRecoveries()) > 0
@@ -143,7 +155,12 @@ func (s *survey) problem() string {
 	case s.strangers > identity.Faulty(len(s.roster.Members)):
 		return `the ledger needs its operators, and the members in reach do not know this one, so their data folders may be from before it came. ` +
 			`Start the member with the newest folder; "tallyboard doctor" says what the others wait for, and whether to run "tallyboard member recover"; ` + seeTheGuide
-	case len(voters) >= s.quorum() || len(recovered) >= s.quorum() || len(waiting) == 0:
+	case len(voters) >= s.quorum() || len(recovered) >= s.quorum():
+		return ""
+	case len(silent) > 0 && len(voters)+len(away) < s.quorum():
+		return fmt.Sprintf(`the ledger has stopped: %s may not vote below a block that was decided, and that no member in reach holds, as happens when disks go back to snapshots. `+
+			`Start every member, and if none has that block, run "tallyboard member recover"; %s`, list(silent), seeTheGuide)
+	case len(waiting) == 0:
 		return ""
 	case len(begun) == 0:
 		return fmt.Sprintf(`no member in reach holds a ledger. If the consortium has not been founded, stop %s and run "tallyboard member found" at each. `+

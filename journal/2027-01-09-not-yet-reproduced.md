@@ -48,8 +48,6 @@ An independent reading found these. Each should be made as strict as it was, or 
 
 - GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.
-- A member that has left, and restarts, may stop before the others release it.
-- Newcomers' denials may count towards a quorum that lacks a blob.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
 - The Go package may forget handovers between runs, and not check the order of outputs against a sample. It once sent a reversed survival model.
 - Python's `sample()` may unpack a zipped sample with no limit, and a comparison's interval of each model's HD95 may have no cap.

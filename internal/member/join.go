@@ -57,14 +57,7 @@ func (m *member) readyEntry() (*wire.Entry, error) {
 
 // release lets the members that have left go, once this one holds the blobs of the tallies from just before their handover.
 func (m *member) release(ctx context.Context) {
-	m.membership.Release(ctx, func(ctx context.Context) {
-		recent := m.blobs.NewRebuild()
-		for ok := true; ok; ok = wait.For(ctx, time.Second) {
-			if _, _, err := recent.Pass(ctx); err == nil && !recent.Unanswered() {
-				return
-			}
-		}
-	})
+	m.membership.Release(ctx, m.blobs.TakeOver)
 }
 
 // mayJoinWithGaps allows only for blocks that every peer has been asked for. The one that leaves may have the only copy of the rest.

@@ -11,6 +11,7 @@
 package blobs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -87,7 +89,7 @@ func Evidence(tallyID, hash []byte) Ref { return Ref{pack: Hash(tallyID), hash: 
 type Peers interface {
 	// Sources returns the peers that are on a roster.
 	Sources(*wire.Roster) []mesh.Source
-	// These fetch a blob from any peer, asking the likely holders first, and check its hash.
+	// These fetch a blob from any peer, asking the likely holders first, and check its hash. An error names its [link.Deniers].
 	FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error)
 	FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error)
 	PullModel(ctx context.Context, hash []byte, size int, holders func() []uint32, to io.WriterAt) error
@@ -126,6 +128,7 @@ type Keeper struct {
 	pulls     pulls
 	modelRoom *semaphore.Weighted // see fetchedModelBytes
 	backlog   backlog
+	former    atomic.Pointer[wire.Roster] // nil except during [Keeper.TakeOver]
 }
 
 // Open opens the stores in a data folder. Fetches that outlast their callers end with ctx.
@@ -232,9 +235,19 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 var errUnanswered = errors.New("too few members have said that they lack it")
 
 // judgeFetch adds [errUnanswered] to the error of a fetch, unless those who lack the blob make a quorum with this member.
-// The rest cannot be waited for, since they may all be faulty.
+// The rest cannot be waited for, since they may all be faulty. A peer that is not on the roster has vouched for nothing, so its word shows nothing.
 func (k *Keeper) judgeFetch(err error) error {
-	if err == nil || 1+link.Denials(err) >= identity.Quorum(len(k.Replica.Roster().Members)) {
+	if err == nil {
+		return nil
+	}
+	deniers := link.Deniers(err)
+	lacks := func(roster *wire.Roster) bool {
+		lacking := slices.DeleteFunc(slices.Clone(roster.Members), func(m *wire.Member) bool {
+			return !slices.Contains(deniers, m.Id) && !bytes.Equal(m.Card.Key, k.Replica.Key.Public())
+		})
+		return len(lacking) >= identity.Quorum(len(roster.Members))
+	}
+	if former := k.former.Load(); lacks(k.Replica.Roster()) && (former == nil || lacks(former)) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errUnanswered, err)

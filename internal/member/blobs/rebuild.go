@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -56,6 +58,20 @@ func (r *Rebuild) Pass(ctx context.Context) (held, missing int, _ error) {
 
 // Unanswered reports whether the last pass missed a blob that peers may well hold: too few of them have said that they lack it.
 func (r *Rebuild) Unanswered() bool { return r.unanswered }
+
+// TakeOver fetches the blobs of the pending and the recent tallies after a handover, until ctx ends. It gives one up only
+// if a quorum of the former roster lacks it too, since those may have vouched for it. It calls lacks after each pass that leaves it waiting.
+func (k *Keeper) TakeOver(ctx context.Context, former *wire.Roster, lacks func()) {
+	k.former.Store(former)
+	defer k.former.Store(nil)
+	recent := k.NewRebuild()
+	for ok := true; ok; ok = wait.For(ctx, time.Second) {
+		if _, _, err := recent.Pass(ctx); err == nil && !recent.Unanswered() {
+			return
+		}
+		lacks()
+	}
+}
 
 func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
 	err = r.keeper.Replica.Read(func(v *ledger.View) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var denial = connect.NewError(connect.CodeNotFound, ErrMissing)
@@ -19,14 +21,18 @@ var denial = connect.NewError(connect.CodeNotFound, ErrMissing)
 type withholding struct {
 	Peers
 	report  []byte
-	answers []error
+	answers []error // of the members from 1 on
 }
 
 func (w withholding) FetchEvidence(_ context.Context, _, hash []byte, _ []uint32) ([]byte, error) {
+	answers := []error{denial, denial, denial}
 	if bytes.Equal(hash, w.report) {
-		return nil, errors.Join(w.answers...)
+		answers = slices.Clone(w.answers)
 	}
-	return nil, errors.Join(denial, denial, denial)
+	for i := range answers {
+		answers[i] = link.FailedAt(uint32(i+1), answers[i])
+	}
+	return nil, errors.Join(answers...)
 }
 
 func TestOnlyAQuorumsWordShowsThatABlobIsLost(t *testing.T) {
@@ -35,11 +41,12 @@ func TestOnlyAQuorumsWordShowsThatABlobIsLost(t *testing.T) {
 		answers    []error
 		unanswered bool
 	}{
-		"all lack it":                  {[]error{denial, denial, denial}, false},
-		"one is away":                  {[]error{denial, denial, silent}, false},
-		"one is away, and one lies":    {[]error{denial, link.ErrOtherBytes, silent}, false},
-		"the line is full":             {[]error{silent, silent, silent}, true},
-		"one denies, and two are busy": {[]error{denial, busy, busy}, true},
+		"all lack it":                   {[]error{denial, denial, denial}, false},
+		"one is away":                   {[]error{denial, denial, silent}, false},
+		"one is away, and one lies":     {[]error{denial, link.ErrOtherBytes, silent}, false},
+		"the line is full":              {[]error{silent, silent, silent}, true},
+		"one denies, and two are busy":  {[]error{denial, busy, busy}, true},
+		"one denies, and two newcomers": {[]error{denial, silent, silent, denial, denial}, true}, // F363
 	} {
 		c := scored(t, 1)
 		k := c.keepers[0]
@@ -49,6 +56,30 @@ func TestOnlyAQuorumsWordShowsThatABlobIsLost(t *testing.T) {
 		lt.Must(0, err)
 		if missing != 1 || rebuild.Unanswered() != test.unanswered {
 			t.Errorf("if %s: %d are missing, and unanswered is %t", name, missing, rebuild.Unanswered())
+		}
+	}
+}
+
+// F363. Three of seven have been removed, and may have been the only honest ones to vouch.
+func TestAfterAHandoverABlobIsLostOnlyIfTheFormerMembersLackItToo(t *testing.T) {
+	for denials, waits := range map[int]bool{3: true, 4: false} {
+		c := scored(t, 1)
+		k, report := c.keepers[0], c.Tally(1).Seal.Reports[2]
+		for _, hash := range c.Tally(1).Seal.Reports {
+			if !bytes.Equal(hash, report) {
+				lt.Must(0, k.PutEvidence(c.Tally(1).Id, c.Blobs[string(hash)]))
+			}
+		}
+		lt.Must(c.keepers[1].shares(t.Context(), t.Context(), c.Tally(1)))
+		k.Peers = withholding{k.Peers, report, slices.Repeat([]error{denial}, denials)}
+		former := &wire.Roster{Members: slices.Clone(c.Roster().Members)}
+		for id := range uint32(3) {
+			former.Members = append(former.Members, &wire.Member{Id: 4 + id, Card: new(wire.Card)})
+		}
+		ctx, lacks := context.WithCancel(t.Context())
+		k.TakeOver(ctx, former, lacks)
+		if waited := ctx.Err() != nil; waited != waits {
+			t.Errorf("with %d denials, it waits: %t", denials, waited)
 		}
 	}
 }

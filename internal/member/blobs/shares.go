@@ -90,13 +90,13 @@ func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 	set, err := link.Fetch(ctx, k.Peers.Line(), sources, sharesHedge, sharesTimeout, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
 		set, err := source.GetShares(ctx, &wire.Number{Tally: t.Number})
 		if err != nil {
-			return nil, err
+			return nil, link.FailedAt(source.ID, err)
 		}
 		if named := t.Result.ShareSets; len(named) == 1 && bytes.Equal(named[0], wire.Hash(wire.Encode(set))) {
 			return set, nil // the whole quorum has checked this very set
 		}
 		if err := k.checkShares(t, set); err != nil {
-			return nil, fmt.Errorf("%w: %v", link.ErrOtherBytes, err)
+			return nil, link.FailedAt(source.ID, fmt.Errorf("%w: %v", link.ErrOtherBytes, err))
 		}
 		return set, nil
 	})

@@ -63,6 +63,10 @@ type Tracker struct {
 	node    atomic.Pointer[consensus.Node] // nil until consensus runs
 	// independent is the newest epoch since whose handover this member has fetched what the members that left might alone have held.
 	independent atomic.Uint32
+	// dependent is an epoch for which it has found that it may need them, or 0. Those are peers only then, since their keys may leak later.
+	dependent atomic.Uint32
+	changed   chan struct{} // nudged when either changes
+	released  bool          // this member has left, and an earlier start was released
 }
 
 // Open adds the handovers on this member's disk to its trust file, and links the mesh to the newest roster.
@@ -75,9 +79,9 @@ func Open(c Config) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{Config: c, trust: trust}
-	if roster := c.Replica.Roster(); c.Replica.Head().Height >= roster.SinceHeight+farewellBlocks {
-		t.independent.Store(roster.Epoch)
+	t := &Tracker{Config: c, trust: trust, changed: make(chan struct{}, 1)}
+	if err := t.recallReleases(); err != nil {
+		return nil, err
 	}
 	return t, t.meet(trust)
 }
@@ -120,10 +124,10 @@ func (t *Tracker) OwnCard() (*wire.Card, error) {
 	switch {
 	case self == nil:
 		return nil, nil
-	case t.votesNoMore(t.Key.Public()):
+	case t.released:
 		return nil, ErrRetired
 	default:
-		return t.trust.Card(self), nil // the ledger may be waiting for its last votes
+		return t.trust.Card(self), nil // the ledger may be waiting for its last votes, and the others for its blobs
 	}
 }
 
@@ -138,7 +142,7 @@ func (t *Tracker) meet(trust *identity.Trust) error {
 	membership, members := t.Replica.Membership(), slices.Clone(trust.Latest().Members)
 	if roster := membership.Roster; roster.Epoch == trust.Epoch() {
 		members = append(members, membership.Newcomers...)
-		if t.Replica.Head().Height < roster.SinceHeight+farewellBlocks || t.independent.Load() < roster.Epoch {
+		if t.Replica.Head().Height < roster.SinceHeight+farewellBlocks || (t.dependent.Load() == roster.Epoch && t.independent.Load() < roster.Epoch) {
 			members = append(members, trust.Left()...)
 		}
 	} else if roster.Epoch+1 == trust.Epoch() && membership.Reconfiguration != nil {
@@ -175,6 +179,7 @@ func (t *Tracker) Follow(ctx context.Context) {
 			t.Fail(err)
 		}
 		select {
+		case <-t.changed:
 		case <-advanced:
 		case <-ctx.Done():
 		}

@@ -55,7 +55,12 @@ func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
 	c := lt.New(4)
 	k := newTracker(t, c)
 	fetched := make(chan struct{})
-	k.member.Go(k.member.Submitter.Run, k.Follow, k.HandOver, func(ctx context.Context) { k.Release(ctx, func(context.Context) { <-fetched }) })
+	k.member.Go(k.member.Submitter.Run, k.Follow, k.HandOver, func(ctx context.Context) {
+		k.Release(ctx, func(_ context.Context, _ *wire.Roster, lacks func()) {
+			lacks()
+			<-fetched
+		})
+	})
 	change := c.Replacement(3, 4)
 	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
 	k.awaitPeers(1, 2, 3, 4)
@@ -99,13 +104,18 @@ func TestAReplacedMemberStopsAndDoesNotStartAgain(t *testing.T) {
 	if k.life.Err() != nil {
 		t.Fatal("it stopped on its own ledger and one peer's word, though it may alone hold the last blobs")
 	}
+	early := &testTracker{member: k.member}
+	early.restart(t, k.Dir)
+	if _, err := early.OwnCard(); err != nil { // F362
+		t.Errorf("a restart before its release gave %v", err)
+	}
 	k.peers.Answer(4, &wire.LastVotes{Released: true})
 	k.member.Await("it to stop", func() bool { return k.life.Err() != nil })
 	if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
 		t.Errorf("it stopped with %v", err)
 	}
 	again := &testTracker{member: k.member}
-	again.restart(t, t.TempDir())
+	again.restart(t, k.Dir)
 	if _, err := again.OwnCard(); !errors.Is(err, ErrRetired) {
 		t.Errorf("its next start gave %v", err)
 	}
@@ -211,4 +221,34 @@ func TestAMemberWhoseLedgerLostAKnownHandoverAndMadeAnotherNamesTheCure(t *testi
 			t.Errorf("it stopped with %v", err)
 		}
 	}
+}
+
+// F362
+func TestARestartReleasesNobody(t *testing.T) {
+	c := lt.New(4)
+	c.Change(c.Replacement(3, 4))
+	for range farewellBlocks {
+		c.Block()
+	}
+	k, leaver := newTracker(t, c), c.Member(3).Public()
+	if k.IsReleased(leaver) || k.Member(leaver) != nil {
+		t.Fatal("before it has looked for its blobs, it releases the one that left, or lets its key in")
+	}
+	fetched := make(chan struct{})
+	k.member.Go(k.Follow, func(ctx context.Context) {
+		k.Release(ctx, func(_ context.Context, former *wire.Roster, lacks func()) {
+			if former.Epoch == 0 {
+				lacks()
+			}
+			<-fetched
+		})
+	})
+	k.awaitPeers(1, 2, 4, 3)
+	close(fetched)
+	k.awaitPeers(1, 2, 4)
+	k.member.Await("a restart to recall the release", func() bool {
+		again := &testTracker{member: k.member}
+		again.restart(t, k.Dir)
+		return again.IsReleased(leaver)
+	})
 }

@@ -1,9 +1,15 @@
 package membership
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
+	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
@@ -22,6 +28,21 @@ const (
 	longestFarewell = 10 * time.Minute
 )
 
+// These are stored, so that no restart of either side ends the wait, or begins it again.
+const (
+	independentKey = "independent since" // an epoch
+	releasedFile   = "released"          // has the key of a member that has left
+)
+
+func (t *Tracker) recallReleases() error {
+	independent, err := t.Replica.DB.Value(independentKey)
+	released, _ := os.ReadFile(filepath.Join(t.Dir, releasedFile)) // without it, the member asks again
+	epoch, _ := binary.Uvarint(independent)
+	t.independent.Store(uint32(epoch))
+	t.released = bytes.Equal(released, t.Key.Public()) // another member may start on a copy of this folder
+	return err
+}
+
 // votesNoMore reports whether this member's ledger has retired a key, and is past the last block that it votes for.
 func (t *Tracker) votesNoMore(key []byte) bool {
 	roster := t.Replica.Roster()
@@ -33,18 +54,16 @@ func (t *Tracker) IsReleased(key []byte) bool {
 	return t.votesNoMore(key) && t.independent.Load() >= t.Replica.Roster().Epoch
 }
 
-// Release calls fetchRecent after each handover, and then releases those who have left. It runs until ctx ends.
-func (t *Tracker) Release(ctx context.Context, fetchRecent func(context.Context)) {
+// A TakeOver fetches the recent blobs after a handover. It calls lacks if it needs those who have left the former roster as peers.
+type TakeOver func(ctx context.Context, former *wire.Roster, lacks func())
+
+// Release takes over after each handover, and then releases those who have left. It runs until ctx ends.
+func (t *Tracker) Release(ctx context.Context, takeOver TakeOver) {
 	for ctx.Err() == nil {
-		advanced, roster := t.Replica.Advanced(), t.Replica.Roster()
-		if roster.Epoch > t.independent.Load() {
-			fetching, cancel := context.WithTimeout(ctx, longestFarewell)
-			if len(roster.Retired) > 0 {
-				fetchRecent(fetching)
-			}
-			cancel()
-			if ctx.Err() == nil {
-				t.independent.Store(roster.Epoch)
+		advanced, membership := t.Replica.Advanced(), t.Replica.Membership()
+		if membership.Roster.Epoch > t.independent.Load() {
+			if err := t.becomeIndependent(ctx, membership.Roster, membership.Handovers, takeOver); err != nil {
+				t.Fail(err)
 			}
 		}
 		select {
@@ -52,6 +71,27 @@ func (t *Tracker) Release(ctx context.Context, fetchRecent func(context.Context)
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (t *Tracker) becomeIndependent(ctx context.Context, roster *wire.Roster, handovers []*wire.Handover, takeOver TakeOver) error {
+	trust, err := withLedgers(t.trust, handovers)
+	if err != nil {
+		return err
+	}
+	if len(roster.Retired) > 0 {
+		fetching, cancel := context.WithTimeout(ctx, longestFarewell)
+		defer cancel()
+		takeOver(fetching, trust.RosterAt(roster.Epoch-1), func() {
+			t.dependent.Store(roster.Epoch)
+			wait.Nudge(t.changed)
+		})
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	t.independent.Store(roster.Epoch)
+	wait.Nudge(t.changed)
+	return t.Replica.DB.Put(independentKey, binary.AppendUvarint(nil, uint64(roster.Epoch)))
 }
 
 // AwaitRelease stops a member that has left, once f+1 of the present ones say that they can do without it.
@@ -68,7 +108,7 @@ func (t *Tracker) AwaitRelease(ctx context.Context) {
 			}
 		}
 		if released > identity.Faulty(len(roster.Members)) {
-			t.Fail(ErrRetired)
+			t.Fail(cmp.Or(durable.WriteFile(filepath.Join(t.Dir, releasedFile), t.Key.Public(), 0o600), ErrRetired))
 			return
 		}
 		if trust.Epoch() > roster.Epoch {

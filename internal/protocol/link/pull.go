@@ -30,6 +30,8 @@ type Pull struct {
 	Hash      []byte
 	// OneByOne has it wait for others like it on a narrow line. Set it only if an honest member has the model, or a liar could hold them all up.
 	OneByOne bool
+	// IDOf, if set, has the error of a pull that fails name its [Deniers].
+	IDOf func(*Link) uint32
 
 	// These are as in a Download.
 	Line    *Line
@@ -112,6 +114,9 @@ func (pull Pull) Into(ctx context.Context, to io.WriterAt) error {
 	download := Download{
 		Line: p.Line, Members: p.Members, Faulty: p.Faulty, Trials: math.MaxInt, Size: p.Size, Preparing: time.Duration(p.Size) * time.Second / checkRate,
 		Rest: p.rest, Held: p.held,
+	}
+	if p.IDOf != nil {
+		download.Rest = func(ctx context.Context, member *Link) error { return FailedAt(p.IDOf(member), p.rest(ctx, member)) }
 	}
 	if !p.OneByOne {
 		return download.Run(ctx)

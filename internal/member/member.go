@@ -182,7 +182,7 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 		return err
 	}
 	m.signer.Tell(m.witness)
-	m.submitter = submitter.New(m.key, trust.ID, m.mesh, func(entry []byte) error { return m.recovery.Node().Offer(entry) })
+	m.submitter = submitter.New(m.key, trust.ID, m.mesh, m.offer)
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
 	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
 	committed := func(block *wire.Block, verdicts []error) {
@@ -191,6 +191,23 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 	}
 	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, Latest: m.clock.Latest, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: committed, Caught: caught})
 	return err
+}
+
+func (m *member) offer(entry []byte) error {
+	node := m.recovery.Node()
+	if node == nil {
+		return recovery.ErrStarting
+	}
+	return node.Offer(entry)
+}
+
+// gossip opens the streams to the peers once there is anything to tell them all. On most starts that is when consensus runs.
+func (m *member) gossip(ctx context.Context) {
+	select {
+	case <-m.mesh.Needed():
+		m.mesh.Run(ctx)
+	case <-ctx.Done():
+	}
 }
 
 func (m *member) connectParts() (err error) {
@@ -249,7 +266,10 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	}
 	defer stopPages()
 
-	start(m.membership.AwaitRelease, m.recovery.Introduce, m.recovery.Remind, m.recovery.Watch)
+	start(m.membership.AwaitRelease, m.recovery.Introduce, m.recovery.Remind, m.recovery.Watch, m.recovery.PassTurns, m.gossip, m.submitter.Run)
+	if !m.recovery.Intact() {
+		m.submitter.SendNonceAhead() // until a block holds it, more lost disks can stop the ledger
+	}
 	if err := m.recovery.FetchLastVotes(m.life); err != nil {
 		m.fail(err)
 		return err
@@ -262,9 +282,10 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	defer node.Stop()
 	m.membership.Attach(node)
 	m.recovery.Attach(node)
+	m.mesh.Need()
 	m.clock.Reached(m.replica.Head().TimeMs)
 	start(func(ctx context.Context) { m.clock.Run(ctx, m.mesh.Broadcast, m.log) })
-	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.recovery.FollowProofs, m.membership.Follow, m.tallies.RunVerifiers)
+	start(m.replica.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.recovery.FollowProofs, m.membership.Follow, m.tallies.RunVerifiers)
 
 	if err := m.recovery.Join(m.life); err != nil {
 		m.fail(err)

@@ -1,6 +1,6 @@
 # F270: a restart at one end of a cut link stops the ledger
 
-**Status:** open. A member that restarts waits until it can reach a quorum directly, so mend a cut link or start the absent member.
+**Status:** fixed.
 
 **Found by:** an independent attempt to break the fix of M5.
 
@@ -8,10 +8,14 @@
 Of four members one was down, and two were cut from each other. Scores came until one of those two restarted, and again 6 s after the link was mended. Nothing was lost or wrong.
 
 ## Cause
-A start needs a quorum's last votes, and asks for them over direct links. Only gossip is forwarded.
+A start needs a quorum's last votes, and asked for them only over direct links. Only gossip is forwarded.
 
 ## Fix
-None yet. To go on after a wait would let a timer decide how many peers may show a member its forgotten votes ([P80](P80-snapshots.md)). Those answers should be forwarded too.
+After 3 s a start asks by gossip too, and members answer and forward before their consensus runs. An answer is signed, and holds a number that this start drew.
+It still takes a quorum's. To go on after a wait would let a timer decide how many peers may show a member its forgotten votes ([P80](P80-snapshots.md)).
+
+## Cost
+Such a start takes some seconds more. It still waits for a peer of version 2, and for one whose newest block is over 1 MiB, uncertified and new to the member.
 
 ## Tests
-`recovery.TestAnIntactMemberStartsAtOneEndOfACutLink`, marked.
+`recovery.TestAnIntactMemberStartsAtOneEndOfACutLink`, and `e2e.TestScoresGoOnAfterRestartsAtTheEndsOfACutLink`, which was seen to fail.

@@ -52,6 +52,28 @@ func TestACutOffMemberSaysThatItIsNotCurrent(t *testing.T) {
 	c.receiptFrom(d, missed)
 }
 
+// F270. The three that are up are a quorum, and two of them reach each other only through the third.
+func TestScoresGoOnAfterRestartsAtTheEndsOfACutLink(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.Members[3].Kill()
+	ends := c.Members[:2]
+	each(ends, (*local.Node).Kill)
+	nowhere := c.Trust.Genesis.Members[3]
+	for i, n := range ends {
+		cfg, err := member.ReadConfig(n.Config())
+		ok(t, err)
+		other := ends[1-i].Name
+		cfg.Routes = link.Routes{API: map[string]string{other: nowhere.ApiAddress}, Ledger: map[string]string{other: nowhere.LedgerAddress}}
+		ok(t, cfg.Write(n.Config()))
+	}
+	c.restart(ends...)
+	c.scoreOver(5, c.submit(k.linear(1)))
+	ends[0].Kill()
+	c.restart(ends[0])
+	c.scoreOver(5, c.submit(k.linear(2)))
+}
+
 // cable carries all traffic between one member and the others. Nothing passes while it is locked.
 // Clients and hospitals still reach every member.
 type cable struct {

@@ -118,7 +118,7 @@ func (s *Server) Handler() http.Handler {
 	path, handler = gathering(wireconnect.NewPeerServiceHandler(peerAPI{s}, options))
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
 	mux.Handle(wireconnect.PeerServiceCopyModelProcedure, only(handler, isMember)) // one that has left may never run consensus again
-	mux.Handle(link.GossipStream, s.streams(peerAPI{s}.gossip, isMember, s.Recovery.Following))
+	mux.Handle(link.GossipStream, s.streams(peerAPI{s}.gossip, isMember))
 	mux.Handle(link.FragmentsStream, s.streams(peerAPI{s}.fragments, isMember, s.Recovery.Following))
 	path, handler = gathering(wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options))
 	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp, isHospital))

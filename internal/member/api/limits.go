@@ -56,6 +56,7 @@ type limits struct {
 	// By the party that sends them.
 	messages, entries, entryBytes *fair.Rates
 	questions                     *fair.Rates // polls whose answers must be signed
+	lastVotes                     *fair.Rates // questions for those that come by gossip
 	remakes                       *fair.Rates // shares of published tallies
 	fragments                     *fair.Rates // that a peer passes on
 	coded                         *fair.Rates // bytes of the reports whose fragments a hospital sends
@@ -114,6 +115,7 @@ func newLimits(peers, cores int) *limits {
 		// Each is some ten times what a member sends at the peak of a rush.
 		messages:   fair.NewRates(4000, 8000),
 		fragments:  fair.NewRates(20_000, 40_000),
+		lastVotes:  fair.NewRates(1, 2),
 		questions:  fair.NewRates(1000, 1000),
 		entries:    fair.NewRates(400, 4000),
 		entryBytes: fair.NewRates(1<<20, 8<<20),

@@ -199,6 +199,9 @@ func (p *heldPeer) needsNot(e p2p.Envelope) bool {
 	case *cmtproto.HasVote:
 		return p.reactor.allLinked()
 	case *cmtproto.NewRoundStep:
+		if m.Height == 1 && m.LastCommitRound >= 0 {
+			return true // CometBFT says this as it adopts the first block, and hangs up on whoever does
+		}
 		step := cstypes.RoundStepType(m.Step)
 		return m.Round == 0 && (step == cstypes.RoundStepPrevote || step == cstypes.RoundStepPrecommit) && p.toldOf.Load() == m.Height && p.reactor.allLinked()
 	}

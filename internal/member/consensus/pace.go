@@ -108,8 +108,17 @@ func (n *Node) Ease(pause, others time.Duration) {
 	n.pacer.othersPause.Store(int64(others))
 }
 
-// nextIsAway reports whether the member who is due to propose after a precommit has been silent for
-// a while. If more than f seem so, the fault is more likely here, and nobody is passed over.
+// SaysSilent records a member's own word on whether it proposes nothing for now. That lapses unless it is repeated.
+func (n *Node) SaysSilent(member *wire.Card, silent bool) {
+	if silent {
+		n.silent.Store(linkID(member), time.Now())
+	} else {
+		n.silent.Delete(linkID(member))
+	}
+}
+
+// nextIsAway reports whether the member who is due to propose after a precommit has been silent for a while, or says that it
+// will be. If more than f only seem so, the fault is more likely here, and none of those is passed over.
 func (n *Node) nextIsAway(precommit *cmtproto.Vote) bool {
 	const silence = 2 * time.Second
 	roster := n.app.machine.Roster()
@@ -119,7 +128,15 @@ func (n *Node) nextIsAway(precommit *cmtproto.Vote) bool {
 			away = append(away, member)
 		}
 	}
-	if len(away) == 0 || len(away) > identity.Faulty(len(roster.Members)) {
+	if len(away) > identity.Faulty(len(roster.Members)) {
+		away = nil
+	}
+	for _, member := range roster.Members {
+		if said, ok := n.silent.Load(linkID(member.Card)); ok && time.Since(said.(time.Time)) < silence {
+			away = append(away, member)
+		}
+	}
+	if len(away) == 0 {
 		return false
 	}
 	s, err := statesIn(n.db).Load()

@@ -20,6 +20,8 @@ type Peers struct {
 
 	// Standing, if set, gives each peer's, or nil for one that cannot be reached.
 	Standing func(peer uint32) *wire.Standing
+	// Gossiped, if set, is told of each message that the member sends.
+	Gossiped func(*wire.GossipMessage)
 }
 
 // Answer sets what a peer says from now on. One that has no answer cannot be reached.
@@ -44,6 +46,16 @@ func (p *Peers) Meet(_ []byte, members []*wire.Member) error {
 func (*Peers) Receive(from []byte, message *wire.GossipMessage) (*wire.GossipMessage, []byte) {
 	return message, from
 }
+
+// Broadcast hands a message to Gossiped.
+func (p *Peers) Broadcast(message *wire.GossipMessage) {
+	if p.Gossiped != nil {
+		p.Gossiped(message)
+	}
+}
+
+// Send is Broadcast.
+func (p *Peers) Send(_ uint32, message *wire.GossipMessage) { p.Broadcast(message) }
 
 // Met returns the ids of the peers.
 func (p *Peers) Met() (ids []uint32) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	queueMessages  = 1024
-	queueLongBytes = 8 << 20 // of decryption shares or fragments among those, each of which can have over 300 kB
+	queueLongBytes = 8 << 20 // of decryption shares, fragments or last votes among those, each of which can have over 300 kB
 	redialAfter    = 200 * time.Millisecond
 )
 
@@ -53,7 +53,7 @@ func (m *Mesh) newOutlet(to *link.Link, kind traffic) *outlet {
 }
 
 func longBytesOf(message *wire.GossipMessage) int64 {
-	return int64(len(message.GetShare().GetPayload()) + len(message.GetFragment().GetData()))
+	return int64(len(message.GetShare().GetPayload()) + len(message.GetFragment().GetData()) + proto.Size(message.GetVotesAnswer()))
 }
 
 func (o *outlet) run(ctx context.Context) {

@@ -55,6 +55,7 @@ func TestAMemberSaysWhenItHasAskedEveryPeerInVain(t *testing.T) {
 }
 
 type failingSource struct {
+	Peers // nil: it carries no gossip
 	wireconnect.PublicServiceClient
 	err error
 }

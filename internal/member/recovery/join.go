@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A folder is intact if it has every vote that its member has cast at an undecided height of its generation. Only then may the member vote.
@@ -129,6 +130,21 @@ func (r *Recovery) joinAbove(height uint64) error {
 	r.setIntact(true)
 	r.Log.Info("this member has joined the ledger", "height", height)
 	return nil
+}
+
+func silence(silent bool) *wire.GossipMessage {
+	return &wire.GossipMessage{Is: &wire.GossipMessage_Silent{Silent: silent}}
+}
+
+// PassTurns tells the peers not to wait for this member's proposals, until it has rebuilt or ctx ends.
+// They hear it, so they would wait out each of its turns, and the block that it needs would come that much later.
+func (r *Recovery) PassTurns(ctx context.Context) {
+	for ok := true; ok && (r.Node() == nil || r.mustRebuild()); ok = wait.For(ctx, time.Second/2) {
+		if !r.Intact() || r.mustRebuild() {
+			r.Peers.Broadcast(silence(true))
+		}
+	}
+	r.Peers.Broadcast(silence(false))
 }
 
 // KeepOriginal renews the folder's stamp until ctx ends. It is for a member that has joined.

@@ -11,7 +11,6 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -177,19 +176,28 @@ func TestItStartsAgainWhenAPeerKnowsOfNewerMembers(t *testing.T) {
 	}
 }
 
-// One peer is down, and another can be reached only through the one that answers.
+// F270. One peer is down, and another can be reached only through the one that answers.
 func TestAnIntactMemberStartsAtOneEndOfACutLink(t *testing.T) {
-	if bugtest.StillOpen(t, "F270") {
-		return
-	}
 	m := decided(t, lt.New(4))
 	synctest.Test(t, func(t *testing.T) {
-		s := newStart(t, m, t.TempDir())
-		s.peers.Answer(2, &wire.LastVotes{Height: m.At.Height, Current: true})
-		minute, cancel := context.WithTimeout(s.life, time.Minute)
-		defer cancel()
-		if err := s.FetchLastVotes(minute); err != nil {
-			t.Errorf("it waits for a peer that it cannot reach directly: %v", err)
+		var first *wire.VotesAnswer
+		for _, replayed := range []bool{false, true} {
+			s, current := newStart(t, m, t.TempDir()), &wire.LastVotes{Height: m.At.Height, Current: true}
+			s.peers.Answer(2, current)
+			s.peers.Gossiped = func(message *wire.GossipMessage) {
+				if asked := message.GetVotesQuestion(); asked != nil {
+					if !replayed {
+						first = AnswerTo(asked, &wire.LastVotes{Height: m.At.Height}).GetVotesAnswer()
+					}
+					s.Answered(1, first)
+				}
+			}
+			minute, cancel := context.WithTimeout(s.life, time.Minute)
+			if err := s.FetchLastVotes(minute); (err != nil) != replayed {
+				t.Errorf("with a forwarded answer, which is an earlier start's: %t, it gives %v", replayed, err)
+			}
+			cancel()
+			synctest.Wait()
 		}
 	})
 }

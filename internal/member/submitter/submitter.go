@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -38,6 +39,7 @@ type Submitter struct {
 	offer      func(entry []byte) error // to this member's own consensus node
 
 	debts *debts
+	nonce atomic.Pointer[Pending] // one that was sent ahead, or nil
 
 	mu      sync.Mutex
 	pending map[[sha256.Size]byte]*Pending
@@ -65,10 +67,16 @@ func (s *Submitter) Post(entry *wire.Entry) *Pending {
 	return s.Send(wire.Encode(s.key.SignEntry(s.consortium, entry)))
 }
 
+// SendNonceAhead sends the entry that the next [Submitter.OrderNonce] waits for.
+func (s *Submitter) SendNonceAhead() { s.nonce.Store(s.Post(new(wire.Entry))) }
+
 // OrderNonce sends an entry with nothing but a fresh nonce, and returns the height of the block that holds it.
 // The rules refuse such an entry, so it leaves nothing in the state.
 func (s *Submitter) OrderNonce(ctx context.Context) (height uint64, ordered bool) {
-	p := s.Post(new(wire.Entry))
+	p := s.nonce.Swap(nil)
+	if p == nil {
+		p = s.Post(new(wire.Entry))
+	}
 	if errors.Is(p.Wait(ctx), errNotOrdered) {
 		return 0, false
 	}

@@ -80,3 +80,18 @@ func TestAnOutageAddsNoBacklog(t *testing.T) {
 		}
 	})
 }
+
+// K15
+func TestANonceThatWasSentAheadServesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := start(t)
+		s.SendNonceAhead()
+		s.Committed(&wire.Block{Height: 7, Entries: [][]byte{s.nonce.Load().entry}}, []error{errors.New("refused")})
+		if height, ordered := s.OrderNonce(t.Context()); height != 7 || !ordered {
+			t.Error("it waits for another block")
+		}
+		if _, ordered := s.OrderNonce(t.Context()); ordered {
+			t.Error("one block has served twice")
+		}
+	})
+}

@@ -35,7 +35,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
-| K38, Y10, Y11, Y13, Y14, Y16, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
+| K38, Y10, Y11, Y14, Y16, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
 
 ## Checks that became looser after version 2
 

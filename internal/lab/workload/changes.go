@@ -167,9 +167,6 @@ func GenerateChanging(seed int64) *Workload {
 	w.Workers = &Workers{Hospitals: 2, Each: 2, FailEvery: pick(rng, Seconds(2), 5)}
 	if rng.IntN(2) == 0 {
 		w.Network = Network{RoundTripMS: 80, MemberMbit: 200, HospitalMbit: 10, TeamMbit: 50}
-		if slices.ContainsFunc(w.Models, func(m Model) bool { return m.PaddingMiB > 0 }) {
-			w.Network.HospitalMbit = 50 // or fetching those again could alone take the minute in which a backlog must clear
-		}
 	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w

@@ -24,7 +24,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K14 | What is left of it: after all members move at once, a hospital that is wiped before its next report still retires its challenges, and teams are not told of a retirement. | 7, 20 |
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
 | S16 | A few teams' large circuits can hold others up. | 39, 101 |
-| S903, K30, R10 | Uploads and repairs of large models can outlast their limits. | 7, 141 |
+| S903, K30 | Uploads of large models can outlast their limits. | 7, 141 |
 | M3 | What is left of it: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB. | 14, 318 |
 | P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |

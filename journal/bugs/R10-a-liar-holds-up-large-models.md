@@ -27,5 +27,5 @@ Nothing.
 
 ## Attempts to break the fix
 A hostile reading found no way to keep a model from a member while an honest holder is up: each relay from that holder starts a pull of its own, which ends the rest.
-If every honest holder is down for about 40 s, a liar can bring a pull down to its slowest rate, and keep it for over two hours after they are back.
-A relay ends that for a submission, but nothing does for a repair. That takes more than f faults at once. It was not run, and not changed.
+But if every honest holder was down as a repair began, a liar could keep that at its slowest rate after they were back: 20 minutes for 20 MiB.
+A pull that has far to go now asks those that were away again every 40 s, which costs the bytes in flight. `link.TestAPullLeavesALiarOnceAnHonestHolderIsBack` was seen to fail.

@@ -19,11 +19,14 @@ const (
 	longTrial = 9 * time.Second
 	// A download gives a member up that has sent under slowestPull bytes a second for giveUpAfter.
 	slowestPull, giveUpAfter = 8 << 10, 10 * time.Second
+	// recallAfter is how long a member may send slowly before those that were away are asked again.
+	recallAfter = 40 * time.Second
 )
 
 var (
 	errTooSlow = errors.New("it sent too slowly")
 	errLags    = errors.New("another member may be quicker")
+	errRecalls = errors.New("another member may be back")
 	errSpoilt  = errors.New("one of those that sent a part of it lied")
 )
 
@@ -62,11 +65,14 @@ type downloading struct {
 	// wantsWhole is set where parts would do harm. A member reads a large model through for each call,
 	// and only a blob that comes in one answer shows who spoilt it.
 	wantsWhole bool
+	// recall is recallAfter, and doubles each time once a blob is spoilt, since a turn may then lose all that has come.
+	recall   time.Duration
+	isSpoilt bool
 }
 
 // Run returns once Rest has succeeded. It fails once no member has the bytes, or none is fast enough.
 func (download Download) Run(ctx context.Context) error {
-	d := &downloading{Download: download, patience: firstPatience, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}}
+	d := &downloading{Download: download, patience: firstPatience, recall: recallAfter, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}}
 	d.wantsWhole = classOf(d.Size) == largeClass
 	if d.Wary {
 		d.limit = limit{bytes: shortestLimit, isProbe: true}
@@ -93,7 +99,9 @@ func (download Download) Run(ctx context.Context) error {
 		case err == nil:
 			return nil
 		case errors.Is(err, errSpoilt): // nothing shows which
-			d.limit, d.wantsWhole = limit{}, true
+			d.limit, d.wantsWhole, d.isSpoilt = limit{}, true, true
+		case errors.Is(err, errRecalls):
+			d.lags[member]++
 		case errors.Is(err, errLags):
 			d.lags[member]++
 			d.patience += d.patience / 4
@@ -132,6 +140,23 @@ func (d *downloading) forgiveOutages() bool {
 		}
 	}
 	return len(d.failed) < before
+}
+
+// recallAbsent forgets that other members were out of reach or stood still, and reports whether any were.
+// A liar that drips could otherwise keep the download for hours after they are back.
+func (d *downloading) recallAbsent(sending *Link) (recalled bool) {
+	for _, m := range d.Members() {
+		stoodStill := d.lags[m] > 0 && d.rates[m] == 0
+		if m != sending && (stoodStill || d.failed[m] != nil) && Denials(d.failed[m]) == 0 {
+			delete(d.failed, m)
+			delete(d.lags, m)
+			recalled = true
+		}
+	}
+	if recalled && d.isSpoilt {
+		d.recall *= 2
+	}
+	return recalled
 }
 
 func (d *downloading) failure() error {
@@ -198,6 +223,13 @@ func (d *downloading) judge(ctx context.Context, member *Link, received *atomic.
 		if lags && d.hasBetter(member, rate) {
 			d.rates[member] = rate
 			return errLags
+		}
+		if mean := float64(received.Load()-beforeLooks) / look.after.Seconds(); look.after >= d.recall && float64(d.Size-d.Held()) > mean*d.recall.Seconds() {
+			recalled := d.recallAbsent(member)
+			if recalled {
+				d.rates[member] = mean
+				return errRecalls
+			}
 		}
 		if took := time.Since(spell); took >= giveUpAfter {
 			if float64((received.Load()-beforeSpell)*d.Line.pulls.Load()) < slowestPull*took.Seconds() {

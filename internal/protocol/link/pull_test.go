@@ -217,3 +217,38 @@ func FuzzABlobGivesItsSizeOrAnError(f *testing.F) {
 		}
 	})
 }
+
+// A returner is a sender that refuses or hangs until a time.
+type returner struct {
+	sender
+	at    time.Time
+	hangs bool
+}
+
+func (s returner) RoundTrip(r *http.Request) (*http.Response, error) {
+	if time.Now().After(s.at) {
+		return s.sender.RoundTrip(r)
+	}
+	if s.hangs {
+		<-r.Context().Done()
+	}
+	return nil, io.ErrUnexpectedEOF
+}
+
+// R10
+func TestAPullLeavesALiarOnceAnHonestHolderIsBack(t *testing.T) {
+	blob := bytes.Repeat([]byte("model"), 4<<20)
+	for _, hangs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var members []*Link
+			back := time.Now().Add(time.Minute)
+			for _, s := range []http.RoundTripper{returner{sender{blob, 1 << 30}, back, hangs}, sender{blob, 16 << 10}} {
+				members = append(members, &Link{Client: &http.Client{Transport: s}, URL: "https://member"})
+			}
+			if err := pullOf(NewLine(), blob, members).Into(t.Context(), make(Buffer, len(blob))); err != nil || time.Since(back) > time.Minute {
+				t.Errorf("if it hung: %t, the pull gave %v, %v after it was back", hangs, err, time.Since(back))
+			}
+			time.Sleep(2 * time.Second) // for the senders to end
+		})
+	}
+}

@@ -17,4 +17,4 @@ Only the wait for a part counts.
 `recovery.TestAMemberWithASlowDiskCutsNoSourceOff`.
 
 ## What stays
-On a line of less than 10 MiB a second, a large snapshot is still begun again f+1 times for each doubling.
+On a line of less than 10 MiB a second, a large snapshot is still begun again f+1 times: see [K18](K18-a-slow-return-from-a-lost-disk.md).

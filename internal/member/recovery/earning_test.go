@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -24,7 +25,7 @@ func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			began, sent := time.Now(), 0
-			next := earning(partTimeout, cancel, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
+			next := earning(newPace(), cancel, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
 			for ; sent < parts; sent++ {
 				if came, _ := next(); !came {
 					break
@@ -39,10 +40,49 @@ func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
 
 func TestAMemberWithASlowDiskCutsNoSourceOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		next := earning(partTimeout, func() { t.Error("it cut a prompt source off") }, func() (bool, error) { return wait.For(t.Context(), time.Millisecond), nil })
+		next := earning(newPace(), func() { t.Error("it cut a prompt source off") }, func() (bool, error) { return wait.For(t.Context(), time.Millisecond), nil })
 		for range 100 {
 			_, _ = next()
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+// fetchOnANarrowLine has honest sources among twelve members send a snapshot at one part, which is 1 MiB, a second.
+func fetchOnANarrowLine(t *testing.T, parts int) (tries int, took time.Duration) {
+	const faulty = 3
+	synctest.Test(t, func(t *testing.T) {
+		p, began := newPace(), time.Now()
+		for whole := false; !whole; tries++ {
+			ctx, cancel := context.WithCancel(t.Context())
+			next := earning(p, cancel, func() (bool, error) { return wait.For(ctx, time.Second), nil })
+			whole = true
+			for i := 0; i < parts && whole; i++ {
+				whole, _ = next()
+			}
+			cancel()
+			p.ranOut()
+			if p.slow > faulty {
+				p.allowMore(faulty)
+			}
+		}
+		took = time.Since(began)
+	})
+	return tries, took
+}
+
+// K18
+func TestASnapshotOnANarrowLineIsBegunAgainOnlyUntilAnHonestSourceWasTried(t *testing.T) {
+	if tries, took := fetchOnANarrowLine(t, 1000); tries > 5 {
+		t.Errorf("it took %d tries, and %v", tries, took)
+	}
+}
+
+func TestASnapshotThatTheLineCarriesWithinAMinuteComesWithinOne(t *testing.T) {
+	if bugtest.StillOpen(t, "K18") {
+		return
+	}
+	if _, took := fetchOnANarrowLine(t, 50); took > time.Minute {
+		t.Errorf("it took %v", took)
+	}
 }

@@ -118,10 +118,7 @@ func adoptRestored(dir string) error {
 type restoration struct {
 	*Recovery
 	generation checkpoint.Generation // this member's, or a newer one that it can follow
-	// A liar could send a part now and then for hours. So each source has a time by which it may fall behind (see [earning]),
-	// which doubles once an honest one may have needed more.
-	allowed time.Duration
-	slow    int // sources that have run out of time since then
+	*pace
 }
 
 // A snapshotKind says how to ask for a snapshot, and how to learn that its checkpoint and the state of consensus are true.
@@ -139,7 +136,7 @@ func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation
 	if _, err := os.Stat(r.path(restoredDir)); err == nil {
 		return errRestored
 	}
-	s := &restoration{Recovery: r, generation: generation, allowed: partTimeout}
+	s := &restoration{Recovery: r, generation: generation, pace: newPace()}
 	agreed := snapshotKind{decided, mesh.Source.GetSnapshot, r.agreedBootstrapStates}
 	if assured > r.startHeight+snapshotLag {
 		agreed.near = assured
@@ -156,7 +153,7 @@ func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation
 				return err
 			}
 			if s.slow > slow {
-				s.allowMore()
+				s.allowMore(s.faulty())
 			}
 		}
 		if s.allowed > allowed {
@@ -169,8 +166,6 @@ func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation
 	return ctx.Err()
 }
 
-func (s *restoration) allowMore() { s.allowed, s.slow = min(2*s.allowed, 24*time.Hour), 0 }
-
 func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
 	for _, source := range s.sources() {
 		if err := os.RemoveAll(s.path(restoringDir)); err != nil {
@@ -179,7 +174,7 @@ func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
 		if err := s.from(ctx, source, kind); err != nil {
 			s.Log.Info("a member gave no snapshot", "member", source.ID, "error", err)
 			if s.slow > s.faulty() {
-				s.allowMore()
+				s.allowMore(s.faulty())
 			}
 			continue
 		}
@@ -242,28 +237,14 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	if err != nil {
 		return err
 	}
-	err = s.fill(db, at, checked, earning(s.allowed, cancel, next))
+	err = s.fill(db, at, checked, earning(s.pace, cancel, next))
 	if ctx.Err() != nil {
-		s.slow++
+		s.ranOut()
 	}
 	if err == nil && s.isCertified(first) {
 		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
 	}
 	return errors.Join(err, db.Close())
-}
-
-// earning returns a next that cuts its source off once that has used up its time. Each part earns a hundredth of the allowed time, and no more than
-// all of it can be saved up. A part is asked for only once the last was full and true. So a source that keeps to 10 MiB a second at first is
-// never cut off, however large the state. The time that this member takes to store a part is not the source's.
-func earning[T any](allowed time.Duration, cutOff func(), next func() (T, error)) func() (T, error) {
-	left := allowed
-	return func() (T, error) {
-		asked, stall := time.Now(), time.AfterFunc(left, cutOff)
-		defer stall.Stop()
-		part, err := next()
-		left = min(left-time.Since(asked)+allowed/100, allowed)
-		return part, err
-	}
 }
 
 // check returns what consensus needs to start at a snapshot's checkpoint, if that is true.

@@ -12,7 +12,7 @@ Consensus passes votes on. Shares, coins, signatures on checkpoints and polls we
 
 ## Fix
 The mesh forwards signed copies of all gossip round a cut, over any number of hops: see [the decision](../2027-01-09-gossip-round-a-cut.md).
-Clock readings are not forwarded, and models and reports are still fetched from a neighbour that holds them.
+A forwarded clock reading counts only as a lower bound ([F270](F270-a-restart-at-a-cut-link.md)), and models and reports are still fetched from a neighbour that holds them.
 
 ## Cost
 Nothing is forwarded while all links work. During a cut, the members at its ends sign each message and send it twice to each peer. A liar can feign a cut, within [the bounds](../../internal/BOUNDS.md).

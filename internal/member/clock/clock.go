@@ -34,8 +34,9 @@ type Clock struct {
 	own   func() time.Time
 	peers func() (roster *wire.Roster, self uint32)
 
-	mu    sync.Mutex
-	heard map[uint32]peer
+	mu        sync.Mutex
+	heard     map[uint32]peer
+	forwarded map[uint32]reading
 	// ledger is the ledger's time, which keeps timers running while the lower bound is behind it.
 	ledger reading
 }
@@ -70,7 +71,7 @@ func (r reading) now() time.Time {
 
 // New returns a clock that reads this machine's time from own, and learns from peers who the members are.
 func New(own func() time.Time, peers func() (roster *wire.Roster, self uint32)) *Clock {
-	return &Clock{own: own, peers: peers, heard: map[uint32]peer{}}
+	return &Clock{own: own, peers: peers, heard: map[uint32]peer{}, forwarded: map[uint32]reading{}}
 }
 
 // Hear takes in what a peer says that its clock reads.
@@ -91,6 +92,14 @@ func (c *Clock) Hear(member uint32, clockMs int64) {
 	c.heard[member] = p
 }
 
+// HearForwarded is [Clock.Hear] for a reading that another member has brought round a cut link. That member may have held it back,
+// so it shows only a time that the clock has passed. It serves for the lower bound alone, and only while too few are heard directly.
+func (c *Clock) HearForwarded(member uint32, clockMs int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forwarded[member] = reading{said: time.UnixMilli(clockMs), at: time.Now()}
+}
+
 // Reached takes in a time that the ledger has had.
 func (c *Clock) Reached(timeMs int64) {
 	c.mu.Lock()
@@ -101,23 +110,30 @@ func (c *Clock) Reached(timeMs int64) {
 }
 
 // bounds returns the time that a quorum's clocks have reached, if those not heard are all behind, and if they are all ahead.
-// While at most f clocks are wrong, the second lies between two right ones. Both are zero while fewer than a quorum have been heard.
+// While at most f clocks are wrong, the second lies between two right ones. Each is zero while it has fewer than a quorum of readings.
 func (c *Clock) bounds(own time.Time, pick func(peer) reading) (lower, upper time.Time) {
 	roster, self := c.peers()
-	var times []time.Time
+	var times, passed []time.Time
 	c.mu.Lock()
 	for _, member := range roster.Members {
 		if member.Id == self {
 			times = append(times, own)
 		} else if p, ok := c.heard[member.Id]; ok {
 			times = append(times, pick(p).now())
+		} else if r, ok := c.forwarded[member.Id]; ok {
+			passed = append(passed, r.now())
 		}
 	}
 	c.mu.Unlock()
 
 	quorum := identity.Quorum(len(roster.Members))
 	if len(times) < quorum {
-		return time.Time{}, time.Time{}
+		passed = append(passed, times...)
+		slices.SortFunc(passed, time.Time.Compare)
+		if len(passed) >= quorum {
+			lower = passed[len(passed)-quorum]
+		}
+		return lower, time.Time{}
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	return times[len(times)-quorum], times[len(roster.Members)-quorum]
@@ -134,8 +150,8 @@ func preferOwn(own, reached time.Time) time.Time {
 func (c *Clock) Agreed() time.Time {
 	own := c.own().Round(0) // without its monotonic part, so that comparisons go by the date
 	lower, upper := c.bounds(own, func(p peer) reading { return p.last })
-	if lower.IsZero() {
-		return lower
+	if lower.IsZero() || upper.IsZero() {
+		return preferOwn(own, lower)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

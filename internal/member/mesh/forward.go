@@ -135,9 +135,6 @@ func (m *Mesh) tellUnheard(ctx context.Context) {
 
 // sendCopies takes the third step, for a message to the peer with a key, or with nil to all.
 func (m *Mesh) sendCopies(to []byte, message *wire.GossipMessage) {
-	if _, isClock := message.Is.(*wire.GossipMessage_ClockMs); isClock {
-		return // a carrier could hold it back, and so make an honest clock look slow
-	}
 	var signed *wire.GossipMessage
 	peers := m.peers()
 	for _, p := range peers {

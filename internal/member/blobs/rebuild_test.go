@@ -83,3 +83,20 @@ func TestAfterAHandoverABlobIsLostOnlyIfTheFormerMembersLackItToo(t *testing.T) 
 		}
 	}
 }
+
+// F304
+func TestALostReportThatNeverCountedLeavesAMemberWhole(t *testing.T) {
+	for vouchers, answer := range map[int]error{1: denial, 2: context.DeadlineExceeded, 3: denial} {
+		c := scored(t, 0)
+		k, number := c.keepers[0], c.Save("ada", "sepsis", "a model")
+		report := lt.MadeUp(number, 0, "")
+		c.Accept(c.Vouches(c.Everyone()[:vouchers], &wire.Vouch{Reports: []*wire.ReportRef{report}})...)
+		k.catchUp()
+		lt.Must(0, k.PutModel([]byte("a model")))
+		k.Peers = withholding{k.Peers, report.Hash, []error{answer, answer, answer}}
+		_, missing, err := k.NewRebuild().Pass(t.Context())
+		if err != nil || (missing == 0) != (vouchers == 1) || k.holdsTally(number) != (vouchers < 3) {
+			t.Errorf("with %d vouchers, %d are missing, and a backup is whole: %t; %v", vouchers, missing, k.holdsTally(number), err)
+		}
+	}
+}

@@ -69,8 +69,32 @@ func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err 
 	if t.Result != nil {
 		_, sharesErr := k.shares(ctx, link.InBackground(k.life, usualBlobBytes), t)
 		err = errors.Join(err, sharesErr)
+	} else if t.Dropped == nil {
+		err = errors.Join(err, k.keepVouched(ctx, t))
 	}
 	return t.Result != nil || t.Dropped != nil, err
+}
+
+// keepVouched fetches the reports that this member has vouched for, and that do not count yet. One that a quorum lacks is no loss,
+// since this member may have been alone to hold it, and nothing rests on it.
+func (k *Keeper) keepVouched(ctx context.Context, t *wire.Tally) error {
+	var vouched []Ref
+	err := k.Replica.Read(func(v *ledger.View) error {
+		progress, err := v.Progress(t.Number)
+		for _, c := range progress.GetCandidates() {
+			if !c.Counted && slices.Contains(c.Vouchers, k.Replica.Self()) {
+				vouched = append(vouched, Evidence(t.Id, c.Hash))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := k.keep(ctx, vouched...); errors.Is(err, errUnanswered) || len(link.Deniers(err)) == 0 {
+		return err
+	}
+	return nil
 }
 
 // keepModel is [Keeper.keep] for a tally's model, within the memory that all such fetches share.
@@ -89,7 +113,7 @@ func (k *Keeper) keepModel(ctx context.Context, t *wire.Tally, model []Ref) erro
 	return k.keep(ctx, model...)
 }
 
-// holdsTally reports whether keepTally would have nothing to fetch.
+// holdsTally reports whether this member holds every blob of a tally that counts.
 func (k *Keeper) holdsTally(number uint64) bool {
 	t, model, reports, err := k.blobsOf(number)
 	if err == nil && t.Result != nil {
@@ -118,8 +142,7 @@ func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, er
 	return t, []Ref{ModelIn(submission)}, reports, nil
 }
 
-// reportsOf returns the reports that a tally has sealed. Before it is published, it adds those that
-// count already, and those that this member has vouched for.
+// reportsOf returns the reports that a tally has sealed. Before it is published, it adds those that count already.
 func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ error) {
 	if t.Dropped != nil {
 		return nil, nil
@@ -131,7 +154,7 @@ func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ erro
 	progress, err := v.Progress(t.Number)
 	for _, c := range progress.GetCandidates() {
 		ref := Evidence(t.Id, c.Hash)
-		if (c.Counted || slices.Contains(c.Vouchers, k.Replica.Self())) && !slices.Contains(reports, ref) {
+		if c.Counted && !slices.Contains(reports, ref) {
 			reports = append(reports, ref)
 		}
 	}

@@ -39,7 +39,7 @@ func SeedApart(seed [32]byte) [32]byte {
 // Openings returns those of a report on s.
 func (s *Statement) Openings(key *Key, counts []uint64, seed *[32]byte) []Opening {
 	openings := DeriveOpenings(key, s.Context, counts, seed)
-	if 0 < s.Apart && s.Apart < len(counts) {
+	if 0 < s.Apart && s.Apart <= len(counts) {
 		if s.SplitsSeed {
 			seed = new(SeedApart(*seed))
 		}

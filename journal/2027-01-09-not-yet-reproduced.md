@@ -6,7 +6,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | --- | --- | --- |
 | | **Lost data** | |
 | | **Privacy** | |
-| F303 | A hospital's witness lags its reports by up to 5 s. If it then goes back to a snapshot with `original` left in place, and the members to backups, a budget can be spent twice. This one has been seen, in two runs of three. | 85 |
 | K12 | A team's integer model is decoded beside the labels, and the hospital believes the child that admits a model. No attack is known. | 44, 46 |
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |

@@ -91,7 +91,8 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
 		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b, AuditLog: kept,
-			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, RenewMemo: keeper.RenewMemo, Recalls: recalls, Log: log, Fail: fail})
+			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, RenewMemo: keeper.RenewMemo,
+			Witness: m.Witness, Recalls: recalls, Log: log, Fail: fail})
 	})
 	parts.Go(func() {
 		if keeper.Seats.Await(ctx, enrolment.Seats.MayProve) {

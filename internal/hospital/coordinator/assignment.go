@@ -24,6 +24,7 @@ type assignment struct {
 	coordinator   *coordinator
 	form          ledger.Form
 	set           *recordset.Set
+	askedHeight   uint64        // of the duties that it began with
 	turn          schedule.Turn // its first
 	weight        float64       // see [schedule.Weight]
 	cancel        context.CancelFunc
@@ -34,7 +35,7 @@ type assignment struct {
 	lacksShares   atomic.Int32               // of its coin, once it has asked for those twice in vain
 	noted         sync.Once
 	givenUp       atomic.Int32               // how many of its reports have been
-	logging       atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
+	logging       atomic.Pointer[time.Time]  // since when its report has been going onto the disk, or nil
 	early         atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }
 
@@ -189,17 +190,29 @@ func (a *assignment) isOwed() bool {
 func (a *assignment) send(ctx context.Context, report *worker.Report, consent delivery.Consent) error {
 	c := a.coordinator
 	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
-	if report.Kept != nil {
-		a.logging.Store(new(time.Now()))
-		err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept)
-		a.logging.Store(nil)
-		if err != nil {
-			// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
-			c.Fail(fmt.Errorf("writing to the audit log; check that the disk is sound and has room, then restart: %w", err))
-			return err
-		}
+	if err := a.putOnDisk(report, blob); err != nil {
+		// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
+		c.Fail(err)
+		return err
 	}
 	a.noted.Do(func() { c.RenewMemo() }) // once, or a report that a withdrawal has had made again would show
 	a.Reach(worker.Delivering)
 	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, consent)
+}
+
+// putOnDisk keeps all that must outlast the hospital once a report has left: its audit record, and that the ledger had got so far.
+func (a *assignment) putOnDisk(report *worker.Report, blob []byte) error {
+	const cure = "check that the disk is sound and has room, then restart"
+	c := a.coordinator
+	a.logging.Store(new(time.Now()))
+	defer a.logging.Store(nil)
+	if report.Kept != nil {
+		if err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept); err != nil {
+			return fmt.Errorf("writing to the audit log; %s: %w", cure, err)
+		}
+	}
+	if err := c.Witness(a.askedHeight, c.Log); err != nil {
+		return fmt.Errorf("noting how far the ledger has got; %s: %w", cure, err)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -37,6 +38,7 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 	synctest.Test(t, func(t *testing.T) {
 		panel := ledger.TestPanel("sepsis")
 		c := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, RenewMemo: func() func(context.Context) bool { return nil }}}
+		c.Witness = func(uint64, *slog.Logger) error { return nil }
 		report := &assignment{coordinator: c, set: set, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
 		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true, Withdrawn: earlier}}, make(chan error, 1)
 		c.Seats.Set(before)

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// keepSeenEvery is the most that a hospital forgets of the ledger's history if it is killed.
+// keepSeenEvery is the most that a hospital forgets, if it is killed, of the history since its last report.
 const keepSeenEvery = 5 * time.Second
 
 // Guard keeps the newest checkpoint on disk, and stops the hospital if the ledger forks, or

@@ -1,6 +1,7 @@
 // Package history is what a hospital's data folder remembers of the ledger, and what it does when the ledger has forgotten something.
 //
-// Call [Open] before the members are asked anything, and [Memory.Check] before anything is enrolled or reported on. A node also runs [Memory.Guard].
+// Call [Open] before the members are asked anything, and [Memory.Check] before anything is enrolled or reported on. A node also runs [Memory.Guard],
+// and calls [Memory.Witness] before each report leaves.
 package history
 
 import (
@@ -29,7 +30,7 @@ import (
 // it knows nothing of. So it looks whether the ledger has been recovered since the folder last saw it, and if so,
 // retires the challenges on which something may have been forgotten. Otherwise it just starts again.
 
-// Memory is how far the data folder can be relied on to show a fork. All but checked is set before any goroutine starts.
+// Memory is how far the data folder can be relied on to show a fork. All above checked is set before any goroutine starts.
 type Memory struct {
 	site     *site.Site
 	keptSeen string // the path of the newest checkpoint that it has seen
@@ -38,7 +39,10 @@ type Memory struct {
 	ownsFolder bool   // this is the node, and not a command beside it
 	checked    atomic.Bool
 
-	keptCertificate *wire.Certificate // the one on disk; after Open, only Guard uses it
+	keptCertificate *wire.Certificate // the one in the folder; after Open, only Guard uses it
+	keeping         sync.Mutex        // held while the file of what was seen is written
+	witnessing      sync.Mutex        // held while the witness is
+	witnessed       atomic.Uint64     // the height that this process last wrote there
 	noWitness       sync.Once
 }
 
@@ -118,10 +122,17 @@ func (m *Memory) noteCovered(length int64) error {
 	return m.write(fmt.Appendln(nil, length), coveredFile)
 }
 
+// syncSeen takes the lock, since a slower writer would put an older checkpoint back.
+func (m *Memory) syncSeen() error {
+	m.keeping.Lock()
+	defer m.keeping.Unlock()
+	return m.site.Client.SyncSeen(m.keptSeen)
+}
+
 // keepSeen brings that file up to date. If nothing new was seen, only its time changes, and a loss of power may undo that.
 func (m *Memory) keepSeen() error {
 	began, length := time.Now(), m.lengthOfLog()
-	if err := m.site.Client.SyncSeen(m.keptSeen); err != nil {
+	if err := m.syncSeen(); err != nil {
 		return err
 	}
 	if err := m.noteCovered(length); err != nil || !m.reportedSinceKept() {

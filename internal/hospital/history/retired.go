@@ -243,7 +243,7 @@ func (m *Memory) NoteServed(panel string, commitment []byte, spec *wire.Challeng
 		return nil
 	}
 	// What it has seen goes first, or a restart would take the lack of it for the operator's choice.
-	if err := m.site.Client.SyncSeen(m.keptSeen); err != nil {
+	if err := m.syncSeen(); err != nil {
 		return err
 	}
 	return m.note(slices.Concat(commitment, wire.Encode(spec)), servedFolder, panel)

@@ -46,11 +46,31 @@ func (m *Memory) keep(log *slog.Logger) error {
 		return err
 	}
 	m.keptCertificate = newest
+	return m.Witness(newest.GetCheckpoint().GetHeight(), log)
+}
+
+// Witness returns once the folder and the witness know of a height at which the ledger has asked for a report.
+// Call it before that report leaves. Reports that wait together share one write.
+func (m *Memory) Witness(height uint64, log *slog.Logger) error {
+	if m.witnessed.Load() >= height {
+		return nil
+	}
+	m.witnessing.Lock()
+	defer m.witnessing.Unlock()
+	if m.witnessed.Load() >= height {
+		return nil
+	}
+	newest := m.site.Certificate.Load()
+	if err := m.syncSeen(); err != nil {
+		return err
+	}
 	if err := errors.Join(os.MkdirAll(filepath.Dir(m.site.Witness), 0o700), durable.WriteFile(m.site.Witness, wire.Encode(newest), 0o600)); err != nil {
 		m.noWitness.Do(func() {
 			log.Warn("the witness cannot be written, so a restored snapshot of this hospital's disk could go unnoticed; set witness to a folder on another disk", "error", err)
 		})
+		return nil
 	}
+	m.witnessed.Store(newest.GetCheckpoint().GetHeight())
 	return nil
 }
 

@@ -108,6 +108,17 @@ func (s *step) checkExposure(change *wire.Change) error {
 		most, strings.Join(harms, ", and to "), strings.Join(exposed, ","))
 }
 
+// callOffExposingGrowth is for the switch to version 3, which overrules a growth that it would have refused. A change that is ready
+// stands, since members may have signed it. So does a removal, whose shares count already and are safer among fewer members.
+func (s *step) callOffExposingGrowth() {
+	under := reconfigurations.get(s.View, only)
+	if len(under.GetChange().GetAdd()) == 0 || under.Ready || s.checkExposure(under.Change) == nil {
+		return
+	}
+	s.overruleChange()
+	s.nextCeremony()
+}
+
 // endOutgrown ends for good the challenges that a change outgrows, and that are not running. A hospital's return, a revocation or
 // a team's new key would otherwise have them scored again, under the outgrown key.
 func (s *step) endOutgrown(change *wire.Change) {

@@ -47,6 +47,5 @@ An independent reading found these. Each should be made as strict as it was, or 
 - A false share of the noise's coin goes on no record.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
 - The Go package may forget handovers between runs, and not check the order of outputs against a sample. It once sent a reversed survival model.
-- Python's `sample()` may unpack a zipped sample with no limit, and a comparison's interval of each model's HD95 may have no cap.
+- Python's `sample()` may unpack a zipped sample with no limit.
 - `callRoll` may count an outage of the ledger towards a hospital being gone.
-- Rounding in `ofPairedScores` may make an honest report on a tiny subgroup unprovable.

@@ -19,7 +19,7 @@ type doubt struct {
 	deviation, tolerated float64
 	pooled               float64   // the part of the deviation that only ever lowers the figure
 	ends                 *Interval // that its interval must hold if it is shown by itself: see [Metric.widened]
-	most                 float64   // see [Metrics.endAt]
+	most                 float64   // see [Metric.capOf]
 }
 
 // doubtOf takes a formula's value and slope on a table with noise.
@@ -82,7 +82,7 @@ func (all *Metrics) withhold(m *Metric, d doubt) {
 		if d.ends != nil {
 			all.Intervals[m.Name] = all.Intervals[m.Name].holding(*d.ends)
 		}
-		all.endAt(m.Name, d.most)
+		all.endAt(m, d.most)
 	}
 }
 

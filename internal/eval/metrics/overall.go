@@ -192,7 +192,7 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 		if name == "calibration_error" { // its noise is a bias, which does not average out
 			mean.deviation = max(mean.deviation, d.deviation)
 		}
-		mean.pooled += float64(s.weight * d.pooled)
+		mean.pooled, mean.most = mean.pooled+float64(s.weight*d.pooled), mean.most+float64(s.weight*d.most)
 	}
 	mean.deviation = max(mean.deviation, mean.pooled)
 	if len(shares) < 2 || shares[0].Signed == nil || shares[0].Version2 || !Find(name).hasCorners {

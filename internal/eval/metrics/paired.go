@@ -211,7 +211,8 @@ func (p *paired) shown(m Metric, version2 bool) Difference {
 	within := func(x float64) float64 { return min(max(x, -most), most) }
 	reach := float64(z*math.Sqrt(square(p.sampling)+square(p.noise))) + p.rounding
 	d := Difference{Metric: m.Name, Difference: within(p.first - p.second), perRecord: p.perRecord, span: p.span}
-	d.Interval = Interval{min(within(p.centre-reach), d.Difference), max(within(p.centre+reach), d.Difference)}
+	capped := m.capOf(p.span, version2)
+	d.Interval = Interval{min(within(p.centre-reach), d.Difference), max(within(p.centre+reach), d.Difference)}.withinCap(capped, d.Difference)
 	var nearness float64 // to being left out, of the model that is nearer
 	for _, own := range p.each {
 		if own.noise > 0 && !version2 {
@@ -227,7 +228,7 @@ func (p *paired) shown(m Metric, version2 bool) Difference {
 	d.First, d.Second = new(m.clip(p.first)), new(m.clip(p.second))
 	around := func(value float64, model int) Interval {
 		reach := float64(z*math.Sqrt(square(p.each[model].sampling)+square(p.each[model].noise*nearLimit(nearness, 1)))) + p.rounding
-		return m.around(value, reach, reach)
+		return m.around(value, reach, reach).withinCap(capped, value)
 	}
 	if !version2 {
 		d.FirstInterval, d.SecondInterval = around(*d.First, 0), around(*d.Second, 1)

@@ -13,6 +13,19 @@ import (
 func hasTolerances(t *wire.Target) bool { return len(t.Mask.GetTolerances()) > 0 }
 func hasCap(t *wire.Target) bool        { return t.Mask.GetHd95Cap() > 0 }
 
+// capOf takes the greatest loss of a record, and returns it if the metric's intervals end there. Otherwise it returns 0.
+func (m Metric) capOf(most float64, version2 bool) float64 {
+	return most * one(m.Name == loss.HD95 && !version2)
+}
+
+// withinCap cuts the interval of a figure or a difference off at a cap, unless that is 0. Noise can put the figure itself past it.
+func (i Interval) withinCap(most, figure float64) Interval {
+	if most == 0 {
+		return i
+	}
+	return Interval{max(i[0], min(-most, figure)), min(i[1], max(most, figure))}
+}
+
 // fromSums is the formula of such a figure, which the table does not give.
 func fromSums(*table) (float64, slope) { return math.NaN(), nil }
 

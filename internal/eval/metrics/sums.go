@@ -139,11 +139,8 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 			below, above := c.rounding(l, estimates)
 			reach, ofNoise := float64(z*math.Sqrt(square(e.deviation)+variance/records)), float64(z*e.deviation)
 			m.set(metric, e.mean, reach+below, reach+above)
-			var most float64
-			if l.Figure == loss.HD95 && !c.Version2 {
-				most = max(l.Most, e.mean) // noise can put the figure itself past the cap
-			}
-			m.endAt(l.Figure, most)
+			most := metric.capOf(l.Most, c.Version2)
+			m.endAt(metric, most)
 			if c.Signed != nil {
 				d := metric.doubtOfSum(t, e, stepOf(l))
 				d.most = most
@@ -191,11 +188,9 @@ func (m *Metrics) set(metric *Metric, value, below, above float64) {
 	*metric.field(m), m.Intervals[metric.Name] = new(metric.finish(value)), metric.around(value, below, above)
 }
 
-// endAt cuts a figure's interval off at the most that the figure can be, unless that is 0.
-func (m *Metrics) endAt(name string, most float64) {
-	if ends := m.Intervals[name]; most > 0 {
-		m.Intervals[name] = Interval{ends[0], min(ends[1], most)}
-	}
+// endAt applies [Interval.withinCap] to a figure that is set.
+func (m *Metrics) endAt(metric *Metric, most float64) {
+	m.Intervals[metric.Name] = m.Intervals[metric.Name].withinCap(most, **metric.field(m))
 }
 
 // around keeps its width where noise has taken a value below the least that is possible.

@@ -282,3 +282,25 @@ func TestSlackFitsInTheProofOfTheLargestReports(t *testing.T) {
 		}
 	}
 }
+
+// A square is rounded up to a whole step, which the inequalities of a pair must bear even in a subgroup of one patient.
+func TestAnyTwoScoresOfOnePatientHold(t *testing.T) {
+	for _, steps := range []uint32{1, 2, 3, 7, 16, 33, 1000, 100_000} {
+		mask := &wire.Target{Mask: smallTargets["a mask"].Mask, Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: steps, Parts: 1}}
+		var scores []int64 // near each end, and near each tangent
+		for near := range int64(9) {
+			scores = append(scores, min(near, int64(steps)), max(int64(steps)-near, 0), min(max(int64(steps)/2+near-4, 0), int64(steps)))
+		}
+		eachLayout([]*wire.Target{mask}, func(name string, l Layout) {
+			kinds := []int{0, l.Subgroups() / 2}
+			s, enrolled := withSlack(l, len(kinds)), must(l.EnrolmentCounts(kinds))
+			for _, a := range scores {
+				for _, b := range scores {
+					if counts := countValues(l, kinds, [][2]int64{{a, b}, {a, b}}); !holdsInRange(s, append(counts, l.Slack(counts)...), enrolled) {
+						t.Fatalf("%s: the true report on %d and %d of %d steps does not hold", name, a, b, steps)
+					}
+				}
+			}
+		})
+	}
+}

@@ -19,4 +19,4 @@ What the kernel holds already can leave in that time.
 Three small files are read for each request to each member.
 
 ## Tests
-`delivery.TestNothingThatIsQueuedLeavesOnceConsentIsWithdrawn`. The outside check waits 0.1 s before it mends the line, where it waited 1.2 s.
+`delivery.TestNothingThatIsQueuedLeavesOnceConsentIsWithdrawn`. The outside check mends the line at once, where it waited 1.2 s.

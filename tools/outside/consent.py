@@ -102,7 +102,6 @@ def withdraw_with_a_backlog(c, clients, members, cut_for=5):
             sleep(cut_for)  # in which whatever the members hold is counted
         before = clients.progress()[1]
         write("h0/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = false\n"))
-        sleep(0.1)  # for what the kernel holds already
         mend()
         sleep(30)
         c.history.write("backlog withdrawn", before=before, after=clients.progress()[1])

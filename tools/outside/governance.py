@@ -104,7 +104,7 @@ def late_for_a_final(c: Consortium, clients: Clients, rng: random.Random) -> Non
     def try_to_enrol(how: str) -> None:
         with c.fault(how, ["h5"]):
             write("h5/hospital.toml", whole)
-            clients.call("late enrol", "hospital", "enrol", folder="h5", at_node="h5", must_be=("66", "closed"))
+            clients.call("late enrol", "hospital", "enrol", folder="h5", at_node="h5", challenge="exact", enrols_for_the_final="h5", must_be=("66", "closed"))
             write("h5/hospital.toml", without)
     try_to_enrol("killed")
     try_to_enrol("emptied")
@@ -194,3 +194,8 @@ def choices_have_no_end(h: History) -> None:
 @caught_by("66", "late-for-a-final")
 def a_latecomer_is_in_the_final(h: History) -> None:
     next(s for s in h.last_scores.values() if s["final"])["hospitals"].append("h5")
+
+
+@caught_by("64", "late-for-a-final")
+def an_enrolment_is_refused_before_any_model_or_the_close(h: History) -> None:
+    next(c for c in h.calls if c["command"] == "late enrol").update(sent=h.start, at=h.start)

@@ -22,6 +22,7 @@ STALL = 30  # seconds for which work may wait with nothing done, while a quorum 
 GONE = 300  # seconds of absence, which are five stall times, after which a hospital is gone
 TWO_TURNS = 10  # seconds; members take one report in 5 s from a hospital that has sent many false ones
 LOSSES = {"mae", "clipped_mae", "brier", "log_loss", "cost"}  # of which less is better
+NEED_BINS = {"auroc", "average_precision", "brier"}
 UNKNOWN = {"unreachable", "hung", "crashed"}  # outcomes of a call that are no refusal
 
 
@@ -53,6 +54,8 @@ def expectations(h):
         if "expect" in c and c.get("reason") not in UNKNOWN:
             outcome = c["reason"] or "an error with no reason" if "error" in c else None
             yield Finding(c["expect"]["promise"], outcome in c["expect"]["reasons"], f"{describe(h, c)}; expected one of {c['expect']['reasons']}")
+        elif "expect" in c and None not in c["expect"]["reasons"] and any(within(period, c) for period in h.working_periods()):
+            yield Finding(c["expect"]["promise"], False, f"{describe(h, c)}; with a quorum up throughout, expected one of {c['expect']['reasons']}")
         if "must_fail" in c:
             yield Finding(c["must_fail"], "error" in c, describe(h, c))
         if "must_work" in c:
@@ -167,8 +170,11 @@ def has_one_risk(score):
 
 
 def waived(h, score):
-    """Whether a score says that it has no bins, and its team was warned of that as it sent the model. waivers.py judges what such a score shows."""
-    return bool(score.get("bins", {}).get("unfitted")) and any(c.get("without_bins") and (c["team"], c["challenge"], c["model"]) == whose(score) for c in h.submits)
+    """Whether a score's team brought no bins, its challenge has no sample to fit any on, and both the client and the score said so. waivers.py judges what such a score shows."""
+    terms = h.challenges[score["challenge"]]
+    had_neither = not h.models[score["model_sha256"]]["own_bins"] and (terms["images"] or terms["form"])
+    was_warned = any(c.get("without_bins") and (c["team"], c["challenge"], c["model"]) == whose(score) for c in h.submits)
+    return bool(had_neither and was_warned and score.get("bins", {}).get("unfitted"))
 
 
 def target_tables(h, score, part, site=None):
@@ -325,16 +331,23 @@ def no_absent_hospital_is_named(h):
             yield fault["node"] not in score["hospitals"], f"tally {score['tally']} names {fault['node']}, which was {fault['how']} throughout"
 
 
+def has_no_safe_cohort(h, challenge):
+    """Whether under K hospitals remain, or a score covers one that is gone among under 2K. Another sum would then differ from that one by under K."""
+    terms = h.challenges[challenge]
+    hospitals, k = set(terms["hospitals"]), terms["min_hospitals"]
+    summed = {name for s in h.scores.values() if not s["final"] and h.first_on_its_records(s["challenge"]) == h.first_on_its_records(challenge) for name in s["hospitals"]}
+    return len(hospitals - h.gone) < k or (len(hospitals) < 2 * k and bool(summed & hospitals & h.gone))
+
+
 @promise("7", "Scores publish while t members are up: nothing stalls, and nothing is pending for ever.")
 def scores_publish(h):
     for gap, _, detail in stalls(h):
         yield gap <= STALL, detail
     excused = 0
     for status in h.last_statuses.values():
-        terms = h.challenges[status["challenge"]]
-        # Fewer than 2K hospitals are one cell, so with one gone there is no safe cohort, and the score must say so.
-        if status["stage"] == "collecting" and status.get("held") and h.gone & set(terms["hospitals"]) and len(terms["hospitals"]) < 2 * terms["min_hospitals"]:
+        if status["stage"] == "collecting" and has_no_safe_cohort(h, status["challenge"]):
             excused += 1
+            yield status.get("held"), f"tally {status['tally']} can have no cohort, and does not say why"
         elif status["stage"] != "set aside":
             yield status["stage"] == "published", f"tally {status['tally']} is left {status['stage']}: {status.get('held') or status.get('waits_for')}"
     for c in h.closing("team status") + h.closing("leaderboard") + h.closing("consortium"):
@@ -519,7 +532,7 @@ def no_answer_without_a_quorum(h):
 def soon_after_the_faults(h):
     for c in h.confirmed:
         score = h.last_scores.get(c["answer"]["tally"])
-        if score and not h.of["overload"]:
+        if score:
             late = h.published(score) - h.faults_over
             yield late <= 60, f"tally {score['tally']} was published {late:.0f} s after the last fault"
 
@@ -571,12 +584,13 @@ def lies_still_arriving(h):
         yield from ((fault["node"], fault["began"], at) for at in refused.values())
 
 
-@promise("14", "With no fault at any hospital, the cohort is everyone, whatever befalls the members.")
+@promise("14", "With no fault at any hospital, the cohort is everyone, whatever befalls the members. A healthy one is left out only beside a faulty one.")
 def nobody_healthy_is_left_out(h):
     late = list(lies_still_arriving(h))
     for score in h.scores.values():
         start, end = seconds(score["saved"]) - 30, seconds(score["published"])
-        if not h.stay_out(score["challenge"]) and not any(f["node"] in h.setup["hospitals"] and f["began"] <= end + 5 and start <= f["ended"] for f in h.faults):
+        faulty = {f["node"] for f in h.faults if f["began"] <= end + 5 and start <= f["ended"]} & set(h.panel(score))
+        if not h.stay_out(score["challenge"]) and faulty <= set(score["hospitals"]):
             absent = h.everyone(score) - set(score["hospitals"])
             excused = {node for node, began, refused in late if node in absent and began <= end + 5 and seconds(score["saved"]) <= refused + TWO_TURNS}
             # An excused hospital may take its cell with it. Scores do not show the cells, but each has K hospitals, and one of 2K would be split.
@@ -585,6 +599,28 @@ def nobody_healthy_is_left_out(h):
 
 
 TITLES["37"] = "An absent hospital costs one wait, and scores go on without it."
+
+
+def beats(h, score, other, figure):
+    """Whether a score surely ranks above another over the same cohort."""
+    if score["inference_proved"] != other["inference_proved"]:
+        return score["inference_proved"]
+    ours, theirs = (s.get("rank_bound", s["metrics"].get(figure)) for s in (score, other))
+    if figure in LOSSES:
+        return None not in (ours, theirs) and ours < theirs - 1e-9
+    has_a_rank = score["metrics"].get(figure) is not None and score["metrics"][figure] > best_by_luck(h, score, figure)
+    return has_a_rank and (theirs is None or ours > theirs + 1e-9)
+
+
+def led_its_team(h, again, earlier):
+    """Whether, as a second score began, its model was its team's best over some cohort, and no score over more records had shown a better one."""
+    figure = next(board["answer"]["rank_by"] for board in h.last_boards if board["challenge"] == again["challenge"])
+    rivals = [s for s in h.last_scores.values() if (s["team"], s["challenge"], s["final"]) == (again["team"], again["challenge"], False)
+              and whose(s) != whose(again) and not is_pair(h, s) and seconds(s["published"]) < seconds(again["saved"])]
+    if is_pair(h, again) or (not again["inference_proved"] and any(s["inference_proved"] for s in rivals)):
+        return False
+    widest = max(s["records"] for s in earlier)
+    return any(not any(set(rival["hospitals"]) == set(s["hospitals"]) and beats(h, rival, s, figure) for rival in rivals) for s in earlier if s["records"] == widest)
 
 
 @promise("110", "A second score is of an earlier submission, over a cohort that is new to it: everyone who is neither revoked nor gone.")
@@ -597,7 +633,9 @@ def second_scores(h):
         gone = {f["node"] for f in h.faults if f["began"] + GONE <= min(f["ended"], seconds(score["published"]))}
         sound = earlier and not earlier["final"] and whose(earlier) == whose(score) and earlier.get("bins") == score.get("bins") and cohorts[whose(score), cohort] == 1
         yield sound and (cohort >= h.everyone(score) or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
-        if sound and score["records"] < earlier["records"]:
+        before = [s for s in h.last_scores.values() if whose(s) == whose(score) and not s["final"] and s["tally"] < score["tally"]]
+        if sound and any(score["records"] < s["records"] for s in before):
+            yield led_its_team(h, score, before), f"{name}, with fewer records, though its team had a better model"
             narrower[score["team"], score["challenge"], cohort] += 1
             wider = {frozenset(s["hospitals"]) for s in h.last_scores.values()
                      if not s["final"] and (s["team"], s["challenge"]) == (score["team"], score["challenge"]) and s["records"] > score["records"] and s["tally"] < score["tally"]}
@@ -730,6 +768,19 @@ def extent_of_proofs(h):
                and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
 
 
+def deviation_of(score, figure):
+    """A rough standard deviation of the noise in an AUROC or a balanced accuracy, and of how many the smallest class is clear of 0."""
+    counts, sigma = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"]), score["privacy"]["sigma"]
+    counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it, which takes the noise's mean off too
+    rows = counts.sum(1, keepdims=True)
+    if figure == "auroc":
+        below = (counts.cumsum(1) - counts / 2) / rows
+        slopes = (np.array([1 - below[1], below[0]]) - counts[1] @ below[0] / rows[1]) / rows
+    else:
+        slopes = (np.eye(len(counts)) - counts.diagonal()[:, None] / rows) / rows / len(counts)
+    return sigma * np.linalg.norm(slopes - slopes.mean()), rows.min() / sigma / math.sqrt(counts.shape[1])
+
+
 def best_by_luck(h, score, figure):
     """The most that noise could make of a model that ignores the patient. The documents say five standard deviations of at most 0.04.
     This estimate of one is rough, so it allows six, within that limit."""
@@ -741,17 +792,18 @@ def best_by_luck(h, score, figure):
         return math.inf
     if predicts(h, score) and "tables" in score:  # nor is the noise in these, so only that limit is held
         return 0.5 + 5 * 0.04
-    value = score["metrics"][figure]
-    counts = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"])
-    counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it, which takes the noise's mean off too
-    if figure == "auroc":
-        rows = counts.sum(1, keepdims=True)
-        below = (counts.cumsum(1) - counts / 2) / rows
-        chance, slopes = 0.5, (np.array([1 - below[1], below[0]]) - value) / rows
-    else:  # balanced accuracy
-        rows, classes = counts.sum(1, keepdims=True), len(counts)
-        chance, slopes = 1 / classes, (np.eye(classes) - counts.diagonal()[:, None] / rows) / rows / classes
-    return chance + min(6 * score["privacy"]["sigma"] * np.linalg.norm(slopes - slopes.mean()), 5 * 0.04)
+    chance = 0.5 if figure == "auroc" else 1 / len(score["matrix"])
+    return chance + min(6 * deviation_of(score, figure)[0], 5 * 0.04)
+
+
+def is_swamped(score, figure):
+    """Whether the counts have so much noise that metrics.md leaves a ranking figure out. As the estimate is rough, five sixths of the limit will do."""
+    if figure not in LOSSES:
+        deviation, clear_by = deviation_of(score, figure)
+        return deviation > 0.04 * 5 / 6 or clear_by < 5
+    (summed,) = [summed for table in score.get("tables", [score]) for summed in table["signed"].get("sums", [])]
+    # The number of patients who remain has noise too, which at most doubles that of a mean.
+    return summed["sigma"] * (2 if "withdrawals" in score else 1) > summed["total"] / 10 - score["records"]
 
 
 @promise("61", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
@@ -771,8 +823,9 @@ def metrics(h):
             sign = -1 if board["answer"]["rank_by"] in LOSSES else 1
             figure = board["answer"]["rank_by"]
             figures = [s["metrics"].get(figure) for s in scores]
-            for score in (s for s in scores if figure not in s["metrics"] and not predicts(h, s) and not is_pair(h, s)):  # promise 87 judges the reason
-                yield score["privacy"]["kind"] == "noisy" and figure in score["metrics"].get("left_out", {}), f"tally {score['tally']} has no {figure}, and noise is not the reason"
+            for score in (s for s in scores if s["metrics"].get(figure) is None and not predicts(h, s) and not is_pair(h, s)):
+                yield (figure in NEED_BINS and waived(h, score)) or (score["privacy"]["kind"] == "noisy" and is_swamped(score, figure)), \
+                    f"tally {score['tally']} has no {figure}, and noise cannot account for that"
             values = [-math.inf if v is None else sign * v for v in figures]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
             for score, (ranked, value) in zip(scores, places):
@@ -836,6 +889,12 @@ def counts_once(h):
         yield tallies.setdefault(whose(shown), shown["tally"]) == shown["tally"], f"tallies {tallies[whose(shown)]} and {shown['tally']} are one model of one team"
 
 
+def could_fetch_a_model(h, call):
+    """Whether a call enrols a hospital for a final after a model was saved for its test set. By promise 66 the final has then closed for that one."""
+    has_a_test_set = (call["challenge"], "test", call.get("enrols_for_the_final")) in h.records
+    return has_a_test_set and any(c["challenge"] == call["challenge"] and seconds(c["answer"]["saved"]) <= call["at"] for c in h.confirmed)
+
+
 @promise("64", "A challenge closes on time: nothing is saved after, and nothing is refused before.")
 def close(h):
     sent = first_sent(h)
@@ -846,8 +905,8 @@ def close(h):
             late = max(seconds(status["saved"]), sent.get(whose(status), 0)) - closes
             yield late < 0, f"tally {status['tally']} was sent or saved {late:.2f} s after the close"
     for c in h.calls:
-        if c.get("reason") == "closed" and c["command"] != "late enrol" and c["challenge"] not in withdrawn:
-            yield c["at"] >= closing_time(h, c["challenge"]), describe(h, c)
+        if c.get("reason") == "closed" and c["challenge"] not in withdrawn:
+            yield c["at"] >= closing_time(h, c["challenge"]) or could_fetch_a_model(h, c), describe(h, c)
 
 
 @promise("65", "A final scores each team's choice, or else its latest, after the close and over one cohort.")

@@ -3,11 +3,9 @@ import random
 
 from consortium import Consortium, each
 from history import History
-from promises import Findings, promise, single_scores, waived, whose
+from promises import NEED_BINS, Findings, promise, single_scores, waived, whose
 from scenarios import SHARP_NOISE, Clients, churn, scenario
 from selftest import caught_by
-
-NEED_BINS = {"auroc", "average_precision", "brier"}
 
 
 @scenario
@@ -33,7 +31,7 @@ def no_figure_rests_on_waived_bins(h: History) -> Findings:
             if "bins" in score and warnings:
                 yield not all(warnings), f"tally {score['tally']} was sent without bins, and does not say so"
             continue
-        yield waived(h, score), f"tally {score['tally']} has no bins, and its team was not warned of that"
+        yield waived(h, score), f"tally {score['tally']} has no bins, though it had some or a sample, or its team was not warned"
         for shown in (part["metrics"] for part in [score, *(score.get("subgroups") or [])]):
             yield all(shown.get(figure) is None and figure not in shown.get("enclosures", {}) and shown.get("left_out", {}).get(figure) for figure in NEED_BINS), \
                 f"tally {score['tally']} has no bins, and shows {shown}"
@@ -76,3 +74,13 @@ def a_score_with_bins_has_no_auroc(h: History) -> None:
 @caught_by("61", "waived-bins")
 def a_score_without_bins_has_a_wrong_accuracy(h: History) -> None:
     an_exact_score(h, without_bins=True)["metrics"]["accuracy"] += 0.01
+
+
+@caught_by("61", "waived-bins")
+def bins_are_waived_though_there_is_a_sample(h: History) -> None:
+    h.challenges["exact"]["images"] = False
+
+
+@caught_by("61", "waived-bins")
+def bins_that_a_team_brought_are_waived(h: History) -> None:
+    h.models[an_exact_score(h, without_bins=True)["model_sha256"]]["own_bins"] = True

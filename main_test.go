@@ -3,12 +3,16 @@ package tallyboard_test
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
@@ -40,7 +44,13 @@ func withConsortium(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	c, err := local.LayOutSample(dir, program, local.Sizes{Members: 4, Hospitals: 5, Teams: 1, Records: 400})
+	sample := filepath.Join(dir, "survival.csv")
+	if err := writeSurvivalRecords(sample, -1); err != nil {
+		return err
+	}
+	dir = filepath.Join(dir, "consortium")
+	c, err := local.LayOutSample(dir, program, local.Sizes{Members: 4, Hospitals: 5, Teams: 1, Records: 400},
+		survival("survival", challenge.InferenceProvable, sample, 0), survival("survival-unproved", challenge.InferenceOff, sample, 100))
 	if err != nil {
 		return err
 	}
@@ -58,6 +68,30 @@ func withConsortium(m *testing.M) error {
 	}
 	m.Run()
 	return nil
+}
+
+func survival(name, inference, sample string, firstSeed int) local.Challenge {
+	return local.Challenge{
+		File: &challenge.File{
+			Name: name, Features: []string{"x", "y"}, Noise: challenge.NoNoise(), Inference: inference, Sample: sample,
+			Targets: []challenge.Target{{Label: "days", Event: "died", Grid: []float32{0.05, 0.1, 0.2, 0.3, 0.5, 0.7, 1, 1.5, 2, 3, 5, 10}}},
+		},
+		Records: func(hospital int, folder string) (string, error) {
+			if folder == "" {
+				return name + ".csv", nil
+			}
+			return name + ".csv", writeSurvivalRecords(filepath.Join(folder, name+".csv"), firstSeed+hospital)
+		},
+	}
+}
+
+func writeSurvivalRecords(path string, seed int) error {
+	random, text := rand.New(rand.NewPCG(uint64(seed), 2)), []byte("id,x,y,days,died\n")
+	for i := range 300 {
+		x := random.NormFloat64()
+		text = fmt.Appendf(text, "p%dr%d,%.2f,%.2f,%.3f,%d\n", seed, i, x, random.NormFloat64(), 0.001+random.ExpFloat64()/math.Exp(x), min(random.IntN(4), 1))
+	}
+	return os.WriteFile(path, text, 0o600)
 }
 
 func savePapersReceipt(ctx context.Context, c *local.Consortium) error {

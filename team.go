@@ -1,15 +1,16 @@
 package tallyboard
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -68,10 +69,15 @@ type Entry struct {
 	// Outputs are the labels that the model's outputs are for, in their order. A challenge with several targets
 	// needs them, unless the outputs have those names in the file.
 	Outputs []string
+	// Force is "tallyboard submit --force", and sends a model that its trial would stop. The gain was not measured. It is off because the score
+	// can then be far off or lack figures, and still takes quota. Set it if the trial is wrong. See journal/bugs/F460-the-go-package-tried-no-model.md.
+	Force bool
 }
 
-// Submit sends a model to a challenge, and returns once it is saved. Unlike the command
-// "tallyboard submit", it does not try the model first, so run "tallyboard model check" on each new kind of model.
+// Submit sends a model to a challenge, and returns once it is saved. Like the command "tallyboard submit", it first tries
+// the model on the challenge's sample, and refuses one with a mistake, such as outputs in the wrong order. It has no sandbox, so it runs
+// the file with the onnxruntime of the Python in TALLYBOARD_PYTHON or on the path, or else tries an integer model of it.
+// If neither can be done, the model goes untried, so run "tallyboard model check" on each new kind of model.
 //
 // If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
 // same entry again to find out, which is safe and takes no more quota.
@@ -140,46 +146,49 @@ func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, *wire.Bins
 	return m, bins, err
 }
 
-// fit returns bins that suit the entry's risks, or else its integer model on the challenge's sample.
-func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, error) {
-	if err := t.client.RequireKnownTerms(ctx, m); err != nil {
-		return nil, err
+// fit tries a model as the command line does, and returns its bins.
+func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (_ *wire.Bins, err error) {
+	if !e.Force {
+		if err := t.client.RequireKnownTerms(ctx, m); err != nil {
+			return nil, err
+		}
 	}
-	switch err := cmp.Or(checkOrder(m, e.Outputs), m.CheckRisks(e.Risks)); {
-	case err != nil:
-		return nil, badModel(err)
-	case target.WithBins(target.Tables(m.Spec.Targets)) == 0 || (len(e.Risks) > 0 && (m.Spec.Sample == nil || m.Integer == nil)):
-		return m.Fit(m.SamplesOf(e.Risks), nil), nil
-	case m.Spec.Sample == nil || m.Integer == nil:
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
-	}
-	sample, err := t.client.SampleRecordsInProcess(ctx, m.Spec)
-	if err != nil {
-		return nil, err
-	}
-	if err := m.CheckRisksOn(sample, e.Risks...); err != nil {
+	if err := m.CheckRisks(e.Risks); err != nil {
 		return nil, badModel(err)
 	}
+	var o trial.Options
 	if len(e.Risks) > 0 {
-		return m.Fit(m.SamplesOf(e.Risks), nil), nil
+		o.Predictions = e.Risks
 	}
-	return m.FitOn(sample, nil, nil)
+	if len(m.Spec.Targets) > 1 {
+		o.Outputs = e.Outputs
+	}
+	needsSample := len(e.Risks) == 0 && target.WithBins(target.Tables(m.Spec.Targets)) > 0
+	if m.Spec.Sample != nil && len(m.Spec.Inputs) == 0 { // only the sandbox runs a model on named inputs
+		o.Sample, err = t.client.SampleRecordsInProcess(ctx, m.Spec)
+	}
+	if err != nil && (needsSample || wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND) { // its organiser may not have published it
+		return nil, err
+	}
+	return tryHere(ctx, m, o, e.Force)
 }
 
-// checkOrder refuses a model of several targets unless it is known to have them in the challenge's order.
-func checkOrder(m *prepare.Model, outputs []string) error {
-	if len(m.Spec.Targets) == 1 || m.Original == nil {
-		return nil
+// asFields words the command line's advice for an [Entry].
+var asFields = strings.NewReplacer("add --force", "set Force", "--outputs", "Outputs", ", or outputs= in Python", "")
+
+func tryHere(ctx context.Context, m *prepare.Model, o trial.Options, force bool) (*wire.Bins, error) {
+	result, errTrial := trial.Machine{}.Run(ctx, m, o)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
-	named, errTargets := m.Original.NamesItsTargets(outputs)
-	masksNamed, errMasks := m.Original.NamesItsMasks(outputs)
-	switch err := cmp.Or(errTargets, errMasks); {
-	case err != nil:
-		return fmt.Errorf("the model was not sent, because %w", err)
-	case !named || !masksNamed:
-		return errors.New("the model's outputs are not named after the targets; give Outputs, with the labels that they are for")
+	bins, err := result.Verdict(m, o, errTrial, force)
+	if err != nil && trial.IsUntried(errTrial) && result.FarOff == nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
 	}
-	return nil
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+		return nil, wire.Refuse(refusal.Reason, "%s", asFields.Replace(refusal.Message))
+	}
+	return bins, err
 }
 
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,7 +28,7 @@ func TestAModelOfSeveralTargetsMustSayWhatItsOutputsAreFor(t *testing.T) {
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 2)}), onnx.DataType_FLOAT, 2)
 	for i, outputs := range [][]string{{"a", "b"}, {"b", "a"}, {"a"}, nil} {
-		if err := checkOrder(must(prepare.Convert(spec, b.Model().Bytes())), outputs); (err == nil) != (i == 0) {
+		if _, err := tryHere(t.Context(), must(prepare.Convert(spec, b.Model().Bytes())), trial.Options{Outputs: outputs}, false); (err == nil) != (i == 0) {
 			t.Errorf("%q: got %v", outputs, err)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -55,7 +54,7 @@ in Python, which also joins the embeddings to your table. With no records, this 
 		if err != nil {
 			return err
 		}
-		embedded, err := trial.Embed(cmd.Context(), pinned, m.OnlyToRun(), set)
+		embedded, err := here.Embed(cmd.Context(), pinned, m.OnlyToRun(), set)
 		if err != nil {
 			return err
 		}

@@ -126,7 +126,7 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 		if err == nil {
 			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)))
 		}
-		if beside := sampleBeside(nameOrFile, spec); err == nil && samplePath != "" && beside != "" && mayBeMisordered(spec) {
+		if beside := sampleBeside(nameOrFile, spec); err == nil && samplePath != "" && beside != "" && trial.MayBeMisordered(spec) {
 			s.public, err = challenge.LoadSample(beside, spec)
 		}
 		return spec, s, err

@@ -47,7 +47,7 @@ These are the file's own outputs, and not those of its integer model.`,
 		if scored {
 			p, err = predictScored(cmd.Context(), spec, file, against, sample)
 		} else {
-			p, err = trial.Predict(cmd.Context(), spec, file, sample.set)
+			p, err = here.Predict(cmd.Context(), spec, file, sample.set)
 		}
 		if err != nil {
 			return err
@@ -71,5 +71,5 @@ func predictScored(ctx context.Context, spec *wire.ChallengeSpec, file []byte, a
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model would be refused: %v", err)
 	}
-	return trial.PredictScored(ctx, models[0], s.set)
+	return here.PredictScored(ctx, models[0], s.set)
 }

@@ -1,7 +1,6 @@
 package prepare
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,8 +62,7 @@ func (m *Model) CheckSpread(given, onSample []float32) error {
 }
 
 // CheckRisksOn is [Model.CheckRisks] on what the integer model, if there is one, makes of some records. It needs no runtime.
-// It holds any given predictions against those, by [Model.CheckSpread].
-func (m *Model) CheckRisksOn(set *records.Set, given ...float32) error {
+func (m *Model) CheckRisksOn(set *records.Set) error {
 	if m.Integer == nil {
 		return nil
 	}
@@ -84,5 +82,5 @@ func (m *Model) CheckRisksOn(set *records.Set, given ...float32) error {
 			}
 		}
 	}
-	return cmp.Or(m.CheckRisks(predictions), m.CheckSpread(given, predictions))
+	return m.CheckRisks(predictions)
 }

@@ -27,10 +27,10 @@ func TestAFileThatPassesThroughDenormalsIsRunAsElsewhereOrRefused(t *testing.T) 
 	b.Output(x, onnx.DataType_FLOAT, 1)
 	set := &records.Set{Schema: challenge.Schema(spec), Features: []float32{0.75, 0.25}}
 	m, err := prepare.Convert(spec, b.Model().Bytes())
-	if err != nil || must(Run(t.Context(), m, Options{Sample: set})).FarOff != nil {
+	if err != nil || must(here.Run(t.Context(), m, Options{Sample: set})).FarOff != nil {
 		return
 	}
-	if risk := must(Predict(t.Context(), spec, m.File, set)).Rows[0][1]; math.Abs(float64(risk)-0.75) > 0.001 {
+	if risk := must(here.Predict(t.Context(), spec, m.File, set)).Rows[0][1]; math.Abs(float64(risk)-0.75) > 0.001 {
 		t.Errorf("it would be sent, and its risk is %v for 0.75", risk)
 	}
 }

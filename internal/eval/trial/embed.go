@@ -14,8 +14,8 @@ import (
 
 // Embed runs a challenge's frozen encoder, which [model.AdmitEncoder] has admitted, on records that have its [model.EncoderInputs].
 // It is the organiser's file, so it runs in the sandbox. Each embedding is scaled to a length of 1, and rounded to its scale.
-func Embed(ctx context.Context, e *wire.Encoder, m *model.Model, set *records.Set) (*Predictions, error) {
-	values, err := predict(ctx, m, set)
+func (on Machine) Embed(ctx context.Context, e *wire.Encoder, m *model.Model, set *records.Set) (*Predictions, error) {
+	values, err := on.predict(ctx, m, set)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}

@@ -41,10 +41,10 @@ func TestAnEncoderGivesUnitVectorsAndOnlyThePinnedFileRuns(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := Embed(t.Context(), pinned, m, setOf(1, 2, 5, 6)); err != nil || !slices.Equal(got.Rows[0], want) {
+		if got, err := here.Embed(t.Context(), pinned, m, setOf(1, 2, 5, 6)); err != nil || !slices.Equal(got.Rows[0], want) {
 			t.Errorf("%v: got %v, %v", pooling, got, err)
 		}
-		if _, err := Embed(t.Context(), pinned, m, setOf(0, 0, 0, 0)); err == nil {
+		if _, err := here.Embed(t.Context(), pinned, m, setOf(0, 0, 0, 0)); err == nil {
 			t.Errorf("%v: a vector of no length passes", pooling)
 		}
 	}

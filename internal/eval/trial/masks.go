@@ -21,12 +21,12 @@ import (
 )
 
 // runWithMasks tries a model on any other targets as if those were all, and then on the masks.
-func runWithMasks(ctx context.Context, m *prepare.Model, o Options) (r *Result, err error) {
+func (on Machine) runWithMasks(ctx context.Context, m *prepare.Model, o Options) (r *Result, err error) {
 	r, others, sample := &Result{Warnings: []string{}}, *m, o.Sample
 	others.Spec, o.Sample = proto.CloneOf(m.Spec), sample.WithoutMasks()
 	others.Spec.Targets = target.WithoutMasks(m.Spec.Targets)
 	if len(others.Spec.Targets) > 0 {
-		r, err = Run(ctx, &others, o)
+		r, err = on.run(ctx, &others, o)
 	}
 	isKnown, misnamed := m.Original.NamesItsMasks(o.Outputs)
 	switch {
@@ -36,7 +36,7 @@ func runWithMasks(ctx context.Context, m *prepare.Model, o Options) (r *Result, 
 		err = ErrNoSample
 	case err == nil:
 		var isShown bool
-		isShown, err = r.tryMasks(ctx, m.Spec, m.Original, sample)
+		isShown, err = r.tryMasks(ctx, on, m.Spec, m.Original, sample)
 		isKnown = isKnown || isShown
 	}
 	r.FarOff = cmp.Or(r.FarOff, misnamed)
@@ -47,14 +47,14 @@ func runWithMasks(ctx context.Context, m *prepare.Model, o Options) (r *Result, 
 }
 
 // tryMasks also reports whether the sample shows the masks to be in the challenge's order.
-func (r *Result) tryMasks(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set) (bool, error) {
+func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set) (bool, error) {
 	swaps, isShown := swapsOf(m, sample)
 	var (
 		judge = sample.NewJudge()
 		mu    sync.Mutex
 		drawn = map[int]bool{}
 	)
-	_, err := predictInSandbox(ctx, m, sample, func(patient int, masks [][]byte) error {
+	_, err := on.predictInSandbox(ctx, m, sample, func(patient int, masks [][]byte) error {
 		if !slices.ContainsFunc(masks, func(mask []byte) bool { return mask == nil }) {
 			mu.Lock()
 			drawn[patient] = true

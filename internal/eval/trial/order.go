@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -99,22 +100,36 @@ func rankedTruths(layout counts.Layout, rows []int, t int) (truths []float64) {
 	return standardRanks(truths)
 }
 
-// Misordered says if some labelled records show that a model's outputs are in the wrong order. It is nil if the model cannot be run on them.
-func Misordered(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, labelled *records.Set) error {
+// MayBeMisordered reports whether a labelled sample could show that outputs are swapped, or that a risk of an event runs the wrong way.
+func MayBeMisordered(spec *wire.ChallengeSpec) bool {
+	return len(spec.Targets) > 1 || spec.Targets[0].Event != ""
+}
+
+// misorderedOn says if some labelled records show that a model's outputs are in the wrong order. It is nil if the model cannot be run on them.
+func (on Machine) misorderedOn(ctx context.Context, m *prepare.Model, labelled *records.Set) error {
 	if labelled.Labels == nil {
 		return nil
 	}
-	if m.LikeMasks() != nil {
+	if m.Original != nil && m.Original.LikeMasks() != nil {
 		r := new(Result)
-		if _, err := r.tryMasks(ctx, spec, m, labelled); err != nil || r.FarOff != nil || len(m.Outputs.Heads) == 0 {
+		if _, err := r.tryMasks(ctx, on, m.Spec, m.Original, labelled); err != nil || r.FarOff != nil {
 			return r.FarOff
 		}
 	}
-	predictions, err := predict(ctx, m, labelled)
-	if err != nil {
+	layout := counts.Layout{Tables: target.Tables(target.WithoutMasks(m.Spec.Targets))}
+	if len(layout.Tables) == 0 {
 		return nil
 	}
-	return misordered(counts.Layout{Tables: target.Tables(target.WithoutMasks(spec.Targets))}, labelled.WithoutMasks().Rows(), new(Result).read(spec, predictions))
+	rows := labelled.WithoutMasks().Rows()
+	if m.Original != nil {
+		if predictions, err := on.predict(ctx, m.Original, labelled); err == nil {
+			return misordered(layout, rows, new(Result).read(m.Spec, predictions))
+		}
+	}
+	if own, ok := withoutRuntime(m, labelled); ok {
+		return misordered(layout, rows, own)
+	}
+	return nil
 }
 
 // betterOutput returns the table whose risks best predict the label of table t, if they beat its own by more than chance would.
@@ -169,13 +184,13 @@ func betterInRanks(layout counts.Layout, rows []int, own answers, t int) (best i
 const confirming = 4
 
 // ofUnknownOrder says if a model has several targets, and neither names nor the sample's truths show which output is for which. The sample may be nil.
-func ofUnknownOrder(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set, stated []string) error {
+func (on Machine) ofUnknownOrder(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set, stated []string) error {
 	named, err := m.NamesItsTargets(stated)
 	if named || err != nil {
 		return err
 	}
 	if sample != nil && sample.Labels != nil {
-		raw, err := rawScores(ctx, m, sample)
+		raw, err := on.rawScores(ctx, m, sample)
 		if err == nil && showsOrder(columnsOf(sample, raw)) {
 			return nil
 		}
@@ -198,7 +213,7 @@ type column struct {
 	truth, scores []float64
 }
 
-// columnsOf takes what [rawScores] gives. It goes by the ranks of the scores, which need not be calibrated.
+// columnsOf takes what [Machine.rawScores] gives. It goes by the ranks of the scores, which need not be calibrated.
 func columnsOf(sample *records.Set, raw []model.Prediction) (columns []column) {
 	for place, t := range sample.Schema.Targets {
 		truths := everyNth(sample.Labels, place, len(sample.Schema.Targets))

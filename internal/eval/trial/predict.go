@@ -22,10 +22,23 @@ const PythonVariable = "TALLYBOARD_PYTHON"
 //go:embed predict.py
 var predictScript string
 
+// A Machine is where models are tried.
+type Machine struct {
+	// Sandbox is Predict of package confined. It is nil in someone else's program.
+	Sandbox func(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error)
+}
+
+func (on Machine) predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
+	if on.Sandbox == nil {
+		return nil, notLinked{}
+	}
+	return on.Sandbox(ctx, m, set, judge)
+}
+
 // predict runs a model in the sandbox that hospitals use. Where that cannot start, as on macOS and Windows,
 // it uses the onnxruntime of the team's own Python. The model is the team's own, and so needs no confining.
-func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
-	predictions, err := predictInSandbox(ctx, m, set, nil)
+func (on Machine) predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
+	predictions, err := on.predictInSandbox(ctx, m, set, nil)
 	if _, absent := err.(noSandbox); !absent {
 		return predictions, err
 	}
@@ -47,16 +60,22 @@ func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Pre
 // MayPass reports whether a trial's error is a trouble that another trial on this machine may not have, such as a process that was killed.
 func MayPass(err error) bool {
 	if absent, ok := errors.AsType[noSandbox](err); ok {
-		return absent.mayPass
+		return absent.MayPass()
 	}
 	return errors.Is(err, ErrCannotRun)
 }
 
 // noSandbox is the reason why the sandbox could not start.
-type noSandbox struct {
+type noSandbox interface {
 	error
-	mayPass bool // the machine has one
+	MayPass() bool // the machine has one
 }
+
+// notLinked is that reason in someone else's program.
+type notLinked struct{}
+
+func (notLinked) Error() string { return "this program has no sandbox" }
+func (notLinked) MayPass() bool { return false }
 
 // predictInPython sends predict.py the model and the records, and reads back any labels and then any scores.
 func predictInPython(ctx context.Context, python string, m *model.Model, set *records.Set) ([]model.Prediction, error) {

@@ -33,8 +33,8 @@ type Scale struct {
 	Step  float64 `json:"step"`
 }
 
-// Predict runs a model on some records. Its errors are as those of [Run].
-func Predict(ctx context.Context, spec *wire.ChallengeSpec, file []byte, set *records.Set) (*Predictions, error) {
+// Predict runs a model on some records. Its errors are as those of [Machine.Run].
+func (on Machine) Predict(ctx context.Context, spec *wire.ChallengeSpec, file []byte, set *records.Set) (*Predictions, error) {
 	if len(target.WithoutMasks(spec.Targets)) == 0 {
 		return nil, fmt.Errorf(`%s predicts only masks, which do not fit a table; "tallyboard model check" gives their figures on the sample`, spec.Name)
 	}
@@ -42,7 +42,7 @@ func Predict(ctx context.Context, spec *wire.ChallengeSpec, file []byte, set *re
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model would be refused: %v", err)
 	}
-	return predictOwn(spec, set, func(set *records.Set) ([]model.Prediction, error) { return predict(ctx, admitted, set) })
+	return predictOwn(spec, set, func(set *records.Set) ([]model.Prediction, error) { return on.predict(ctx, admitted, set) })
 }
 
 func predictOwn(spec *wire.ChallengeSpec, set *records.Set, run func(*records.Set) ([]model.Prediction, error)) (*Predictions, error) {
@@ -55,14 +55,14 @@ func predictOwn(spec *wire.ChallengeSpec, set *records.Set, run func(*records.Se
 	return p, nil
 }
 
-// PredictScored is [Predict] for a model that was converted from a file, followed by what the form that is scored makes of the records
+// PredictScored is [Machine.Predict] for a model that was converted from a file, followed by what the form that is scored makes of the records
 // before its bins. Those columns end in ":scored". Each table with bins also has one that ends in ":order", with each
 // record's place among the values that the bins will cut, since an integer model parts risks that a float32 ties.
-func PredictScored(ctx context.Context, m *prepare.Model, set *records.Set) (*Predictions, error) {
+func (on Machine) PredictScored(ctx context.Context, m *prepare.Model, set *records.Set) (*Predictions, error) {
 	if m.Original == nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "this is an integer model; give its ONNX file")
 	}
-	run := remembering(func(set *records.Set) ([]model.Prediction, error) { return predict(ctx, m.Original, set) })
+	run := remembering(func(set *records.Set) ([]model.Prediction, error) { return on.predict(ctx, m.Original, set) })
 	p, err := predictOwn(m.Spec, set, run)
 	if err != nil {
 		return nil, err

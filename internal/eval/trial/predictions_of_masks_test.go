@@ -9,7 +9,7 @@ import (
 
 func TestMasksAloneGiveAReasonAndNoEmptyLines(t *testing.T) {
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Mask: new(wire.Mask)}}}
-	if _, err := Predict(t.Context(), spec, nil, nil); err == nil || !strings.Contains(err.Error(), "only masks") {
+	if _, err := here.Predict(t.Context(), spec, nil, nil); err == nil || !strings.Contains(err.Error(), "only masks") {
 		t.Errorf("got %v", err)
 	}
 }

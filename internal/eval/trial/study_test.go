@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/eval/trial/confined"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
@@ -130,7 +131,7 @@ func runStudy(t *testing.T, arguments string, ways ...way) {
 		integers := must(challenge.Integers(terms, test))
 		for _, m := range table.Models {
 			file := must(os.ReadFile(m.Path))
-			own := new(Result).read(terms, must(predict(t.Context(), must(prepare.Convert(terms, file)).Original, test)))
+			own := new(Result).read(terms, must(here.predict(t.Context(), must(prepare.Convert(terms, file)).Original, test)))
 			cases++
 			for i, w := range ways {
 				spec := defaultTerms(w.bins, features...)
@@ -169,8 +170,10 @@ func must[T any](value T, err error) T {
 }
 
 // try converts a file and runs its trial, in these bins or in those that it fits.
+var here = Machine{Sandbox: confined.Predict}
+
 func try(t *testing.T, spec *wire.ChallengeSpec, file []byte, sample *records.Set, bins *wire.Bins, outputs ...string) (*Result, error) {
-	return Run(t.Context(), must(prepare.Convert(spec, file)), Options{Sample: sample, Bins: bins, Outputs: outputs})
+	return here.Run(t.Context(), must(prepare.Convert(spec, file)), Options{Sample: sample, Bins: bins, Outputs: outputs})
 }
 
 // requireNear holds what would be published to within 0.002 of the team's own model's AUROC, and 0.01 of its average precision.
@@ -191,7 +194,7 @@ func refitted(t *testing.T, spec *wire.ChallengeSpec, file []byte, sample, test 
 	}
 	first := must(try(t, spec, file, test, tried.Bins)).Tables[0]
 	earlier := []prepare.Earlier{{Bins: first.Counts.Bins, Histogram: first.Histogram}}
-	again := must(Run(t.Context(), must(prepare.Convert(spec, file)), Options{Sample: sample, Earlier: earlier}))
+	again := must(here.Run(t.Context(), must(prepare.Convert(spec, file)), Options{Sample: sample, Earlier: earlier}))
 	r := must(try(t, spec, file, test, again.Bins))
 	t.Logf("AUROC %.4f, then %.4f, of %.4f; average precision %.4f, then %.4f, of %.4f", *first.Figures.AUROC, *r.Metrics.AUROC, r.Exact["auroc"],
 		*first.Figures.AveragePrecision, *r.Metrics.AveragePrecision, r.Exact["average_precision"])

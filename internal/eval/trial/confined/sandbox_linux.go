@@ -1,6 +1,6 @@
 //go:build cgo
 
-package trial
+package confined
 
 import (
 	"context"
@@ -12,7 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 )
 
-func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
+// Predict runs a model on some records. Any judge is given each patient's masks.
+func Predict(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
 	features, err := featuresOf(m, set)
 	if err != nil {
 		return nil, err
@@ -20,7 +21,7 @@ func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, jud
 	defer features.Close()
 	pool, err := startPool(sandbox.NewPool)
 	if err != nil {
-		return nil, noSandbox{err, errors.Is(err, sandbox.ErrNoStart)}
+		return nil, absent{err, errors.Is(err, sandbox.ErrNoStart)}
 	}
 	defer pool.Close()
 	result, err := pool.RunJudged(ctx, m, features, runtime.GOMAXPROCS(0), judge)

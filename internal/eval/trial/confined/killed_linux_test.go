@@ -1,6 +1,6 @@
 //go:build cgo
 
-package trial
+package confined
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/eval/trial"
 )
 
 // W513: the bins that stand in where nothing can run a model are other bins, and make another submission.
@@ -23,8 +24,8 @@ func TestAKilledProcessDoesNotPassForAMachineWithNoSandbox(t *testing.T) {
 	if err != nil {
 		t.Errorf("one failed start gave %v", err)
 	}
-	for cause, want := range map[error]bool{killed: true, noSandbox{killed, true}: true, noSandbox{sandbox.ErrUnsupported, false}: false} {
-		if MayPass(fmt.Errorf("%w: %w", ErrCannotRun, cause)) != want || MayPass(ErrNoSample) {
+	for cause, want := range map[error]bool{killed: true, absent{killed, true}: true, absent{sandbox.ErrUnsupported, false}: false} {
+		if trial.MayPass(fmt.Errorf("%w: %w", trial.ErrCannotRun, cause)) != want || trial.MayPass(trial.ErrNoSample) {
 			t.Errorf("%#v: want that it may pass: %v", cause, want)
 		}
 	}

@@ -1,0 +1,59 @@
+package trial
+
+import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// withoutRuntime returns an integer model's answers, which show a mistake as well as the file's would.
+// A model that is not proved is converted for this alone. It reports false if that cannot be done.
+func withoutRuntime(m *prepare.Model, set *records.Set) (_ answers, ok bool) {
+	if m.Integer == nil {
+		if m.Original.Bundle != nil || set.Stored != nil {
+			return answers{}, false
+		}
+		standIn := &prepare.Model{Spec: proto.CloneOf(m.Spec)}
+		if len(m.Spec.Scales) == 0 {
+			standIn.Spec.Scales = scalesAround(set)
+		}
+		var err error
+		standIn.Integer, err = quantize.Convert(m.Original, ledger.Scales(standIn.Spec))
+		if err != nil {
+			return answers{}, false
+		}
+		m = standIn
+	}
+	integers, err := challenge.Integers(m.Spec, set)
+	if err != nil {
+		return answers{}, false
+	}
+	return integerAnswers(m, integers), true
+}
+
+// scalesAround gives each feature a scale that holds all its values in a set, to four or five digits.
+func scalesAround(set *records.Set) (scales []*wire.Scale) {
+	for f := range set.Schema.Width() {
+		s, size := new(wire.Scale), 0.0
+		for _, value := range everyNth(set.Features, f, set.Schema.Width()) {
+			if value != value {
+				s.Missing = true
+			} else {
+				size = max(size, math.Abs(float64(value)))
+			}
+		}
+		s.Decimals = int32(min(max(4-math.Floor(math.Log10(size)), -scale.MaxDecimals), scale.MaxDecimals))
+		s.High = int32(min(size*math.Pow10(int(s.Decimals))+2, scale.MaxInteger))
+		s.Low = -s.High
+		scales = append(scales, s)
+	}
+	return scales
+}

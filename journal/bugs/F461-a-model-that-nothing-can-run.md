@@ -1,0 +1,20 @@
+# F461: a model that nothing on the team's machine can run is sent untried
+
+**Status:** open
+
+**Found by:** reading the fix of F460.
+
+## How it showed
+With its risks given, a reversed survival model that has no integer form is sent from a machine with neither the sandbox nor onnxruntime. The command line warns, and the Go package cannot.
+
+## Cause
+The check needs the model's answers on labelled records, and given risks have no labels.
+
+## Fix
+F460 tries Python and then an integer model, which covers linear models, trees and most networks. To refuse the rest would break every right program that sends such a model with its risks.
+
+## Cost
+None.
+
+## Tests
+`trial.TestAReversedModelThatNothingHereCanRunIsStopped` is marked as expected to fail.

@@ -56,7 +56,7 @@ func LoadPublicSample(ctx context.Context, path string, spec *wire.ChallengeSpec
 		loaded = make(chan struct{})
 		schema = sampleSchema(spec)
 	)
-	schema.InProcess = inProcess
+	schema.InProcess, schema.FirstOfAName = inProcess, true
 	go func() {
 		defer close(loaded)
 		set, err = loadAsAdmitted(path, schema)

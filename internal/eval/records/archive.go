@@ -3,7 +3,6 @@ package records
 import (
 	"archive/zip"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"path"
@@ -35,7 +34,7 @@ type archive struct {
 func readArchive(file *io.SectionReader, b *builder) error {
 	a := &archive{packed: file}
 	a.left.Store(int64(b.mostTime) * max(b.room/b.mostBytes, 1))
-	folder, err := a.folder(file.Size(), b.mostBytes/bytesPerFolder)
+	folder, err := a.folder(file.Size(), b.mostBytes/bytesPerFolder, b.set.Schema)
 	if err == nil {
 		err = readBundles(folder, b)
 	}
@@ -46,10 +45,10 @@ func readArchive(file *io.SectionReader, b *builder) error {
 }
 
 // folder returns the one that has the table, which may have been packed with its name.
-func (a *archive) folder(size, mostFolders int64) (_ fs.FS, err error) {
-	a.files, err = zip.NewReader(a, size)
+func (a *archive) folder(size, mostFolders int64, schema Schema) (_ fs.FS, err error) {
+	a.files, err = openZip(a, size, "a .zip", schema)
 	if err != nil {
-		return nil, fmt.Errorf("not a .zip file: %w", err)
+		return nil, err
 	}
 	for _, f := range a.files.File {
 		mostFolders -= int64(strings.Count(f.Name, "/") + strings.Count(f.Name, `\`))

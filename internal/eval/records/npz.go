@@ -14,9 +14,9 @@ import (
 const imagesArray = "images"
 
 func readNPZ(file *io.SectionReader, b *builder) error {
-	archive, err := zip.NewReader(file, file.Size())
+	archive, err := openZip(file, file.Size(), "an .npz", b.set.Schema)
 	if err != nil {
-		return fmt.Errorf("not an .npz file: %w", err)
+		return err
 	}
 	// Arrays that share their bytes would have them unpacked again for each.
 	left := uint64(file.Size())

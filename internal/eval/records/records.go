@@ -53,6 +53,8 @@ type Schema struct {
 	Version1 bool
 	// FirstPixels gives Go's pixels to stored JPEG files too, as version 1 did.
 	FirstPixels bool
+	// FirstOfAName is for an archive that is already on the ledger, as a set or a sample. If it has a name twice, the first is read, as it was then.
+	FirstOfAName bool
 	// SampleTime is set for a file that may be a stranger's. Whatever its form, that is read by a process with limits on memory and time.
 	// Each reading adds the processor time that it took, so several of one file share the limit.
 	SampleTime *time.Duration

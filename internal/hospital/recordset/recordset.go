@@ -101,9 +101,9 @@ func (l Loader) Load(ctx context.Context, path, panel string, spec *wire.Challen
 	return l.LoadEnrolled(ctx, path, panel, spec, nil)
 }
 
-// LoadEnrolled reads a set that was enrolled with a commitment, unless that is nil. Version 1 read some files differently, and the ledger
-// does not say which version enrolled a set, so the commitment decides. If neither reading gives it, today's is returned.
-// The earlier reading passes over the loader's column of ids, which [Set.Locate] allows for.
+// LoadEnrolled reads a set that was enrolled with a commitment, unless that is nil. Earlier versions read some files differently, and the ledger
+// does not say which version enrolled a set, so the commitment decides. If no reading gives it, today's is returned.
+// Version 1's reading passes over the loader's column of ids, which [Set.Locate] allows for.
 func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire.ChallengeSpec, commitment []byte) (*Set, error) {
 	today := challenge.SchemaOn(panel, spec)
 	today.FirstPixels = l.firstPixels
@@ -111,8 +111,15 @@ func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire
 	today.IDColumn, earlier.Version1 = l.idColumn, true
 	s, err := l.read(path, panel, spec, today)
 	if commitment != nil && (err != nil || !bytes.Equal(s.Commitment, commitment)) {
-		if old, _ := l.read(path, panel, spec, earlier); old != nil && bytes.Equal(old.Commitment, commitment) {
-			return l.prepare(ctx, path, old)
+		readings := []records.Schema{earlier}
+		if errors.Is(err, records.ErrNameTwice) {
+			readings = []records.Schema{today, earlier}
+		}
+		for _, schema := range readings {
+			schema.FirstOfAName = true
+			if old, _ := l.read(path, panel, spec, schema); old != nil && bytes.Equal(old.Commitment, commitment) {
+				return l.prepare(ctx, path, old)
+			}
 		}
 	}
 	if err != nil {

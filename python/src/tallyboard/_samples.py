@@ -55,7 +55,7 @@ def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.
     with tempfile.TemporaryDirectory() as unpacked:
         if not path.is_dir():
             with zipfile.ZipFile(path) as archive:
-                for entry in archive.infolist():
+                for entry in reversed(archive.infolist()):  # of two with one name, the program reads the first
                     # The program takes a name's bytes for UTF-8 whether or not it is so marked.
                     name = entry.orig_filename.encode("utf-8" if entry.flag_bits & 0x800 else "cp437")
                     entry.filename = name.decode(errors="replace").replace("\\", "/")

@@ -41,4 +41,3 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
 - The Go package may forget handovers between runs.
 - Python's `sample()` may unpack a zipped sample with no limit.
-- `callRoll` may count an outage of the ledger towards a hospital being gone.

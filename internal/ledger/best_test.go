@@ -85,7 +85,7 @@ func (r *race) comeBack() {
 }
 
 func (r *race) rest(d time.Duration) {
-	r.BlockAt(r.At.TimeMs+d.Milliseconds(), r.NextProposer())
+	r.Rest(d.Milliseconds())
 	r.settle()
 }
 
@@ -347,7 +347,8 @@ func TestProbesThatNeverEndHoldUpNoOtherSecondScore(t *testing.T) {
 		return number
 	}
 	standing := s.Tally(scoreWithout(0)).Seal.Cohort
-	s.BlockAt(s.At.TimeMs+(6*time.Minute).Milliseconds(), s.NextProposer(), s.Working("h0"))
+	s.Rest((6 * time.Minute).Milliseconds())
+	s.Accept(s.Working("h0"))
 	for range 6 {
 		scoreWithout(0)
 	}

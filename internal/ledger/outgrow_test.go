@@ -148,6 +148,7 @@ func TestNoSecondScoreIsReportedUnderAKeyThatWasOutgrownAfterTheClose(t *testing
 	first := s.saveWithout(10, 9)
 	s.wait(time.Minute, s.sealed(first))
 	s.serve(nil, firstSeats(9)...)
+	s.Rest((6 * time.Minute).Milliseconds())
 	s.close()
 	s.wait(10*time.Second, nil)
 	s.Change(s.Exposing(s.Addition(6)))

@@ -92,9 +92,9 @@ func (c *contest) publish(t *wire.Tally) {
 	c.watch()
 }
 
-// idle makes the one block that an idle ledger has after some minutes.
+// idle lets an absence last.
 func (c *contest) idle() {
-	c.BlockAt(c.At.TimeMs+ledger.LastingMs(c.spec), c.NextProposer())
+	c.Rest(ledger.LastingMs(c.spec))
 	c.settle()
 }
 

@@ -124,7 +124,7 @@ func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 			wanted[string(offer.Submission.Signature)] = retriedFetch{sponsor: r.sponsorOf(offer.Vouchers), run: run}
 		}
 	}
-	for _, next := range agenda.Timetable {
+	for _, next := range v.WakingTimes(agenda) {
 		if height := v.At().Height; r.Replica.Now().UnixMilli() >= next.DueMs {
 			wanted["tick"] = retriedFetch{sponsor: sponsor(r.Replica.Self()), run: func(ctx context.Context) error { return r.tick(ctx, height) }}
 		}
@@ -154,7 +154,7 @@ func (r *reviewer) reviewQueue(v *ledger.View, agenda *wire.Agenda) error {
 	return r.load.countPanels(v, agenda)
 }
 
-// tick wakes the ledger for a challenge that is due to open or close. Every member does, and one is enough.
+// tick wakes the ledger for a challenge that is due to open or close, or for a roll call. Every member does, and one is enough.
 func (w *Worker) tick(ctx context.Context, height uint64) error {
 	entry := &wire.Entry{Step: &wire.Entry_Tick{Tick: &wire.Tick{SeenHeight: height}}}
 	_ = w.Submitter.Post(entry).Wait(ctx) // the agenda shows whether another is needed

@@ -133,6 +133,7 @@ func (k *Keeper) heedRecovery() {
 	}
 	for _, challenge := range retired {
 		k.log.Error("not reporting", "challenge", challenge, "reason", errRetired)
+		wait.Nudge(k.memoDue)
 	}
 	k.setSeats()
 	k.heeded.Store(d.Height)

@@ -69,12 +69,34 @@ func (r *registrar) nextMemo(last memo, record *wire.Hospital, d draft) memo {
 	next.Retired = [32]byte{}
 	for i, duty := range record.Duties[:min(len(record.Duties), 8*len(next.Retired))] {
 		challenge := ledger.ChallengeOf(duty.Panel)
-		staysOut := r.memory.StaysOut(challenge, d.rejoins(challenge))
-		if d.leaves[challenge] || (staysOut && (last.isRetired(i) || !r.memory.IsOwnDoubt(challenge))) {
+		if r.staysOut(challenge, d) && (last.isRetired(i) || !r.onlyDoubts(challenge, d)) {
 			next.Retired[i/8] |= 1 << (i % 8)
 		}
 	}
 	return next
+}
+
+func (r *registrar) staysOut(challenge string, d draft) bool {
+	return r.memory.StaysOut(challenge, d.rejoins(challenge)) || d.leaves[challenge]
+}
+
+func (r *registrar) onlyDoubts(challenge string, d draft) bool {
+	return !d.leaves[challenge] && r.memory.IsOwnDoubt(challenge)
+}
+
+// retirements returns the challenges of which teams must be told, and whether the ledger has others.
+// A command's folder may not be the node's, so its own doubt changes nothing.
+func (r *registrar) retirements(record *wire.Hospital, d draft) (challenges []string, isNews bool) {
+	for _, duty := range record.Duties {
+		challenge := ledger.ChallengeOf(duty.Panel)
+		retired := r.staysOut(challenge, d) && (duty.Retired || !r.onCommand || !r.onlyDoubts(challenge, d))
+		if retired && !slices.Contains(challenges, challenge) {
+			challenges = append(challenges, challenge)
+		}
+	}
+	return challenges, slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool {
+		return duty.Retired != slices.Contains(challenges, ledger.ChallengeOf(duty.Panel))
+	})
 }
 
 // offerMemo posts one if it is due, or if a challenge has been left or joined again, which is no secret. It returns that, or nil. The ledger takes it
@@ -85,12 +107,13 @@ func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, 
 	if err == nil && next.Retired == last.Retired {
 		err = r.noteRejoined(last, seen)
 	}
-	if err != nil || (!isDue && next.Retired == last.Retired) {
+	retired, isNews := r.retirements(seen.Record, d)
+	if err != nil || (!isDue && !isNews && next.Retired == last.Retired) {
 		return nil, err
 	}
 	ctx, cancel := r.site.Limit(ctx, 1)
 	defer cancel()
-	working := &wire.Working{SeenHeight: seen.Height, Memo: next.seal(r.site)}
+	working := &wire.Working{SeenHeight: seen.Height, Memo: next.seal(r.site), Retired: retired}
 	return working.Memo, r.site.Client.Post(ctx, &wire.Entry{Generation: seen.Generation, Step: &wire.Entry_Working{Working: working}})
 }
 

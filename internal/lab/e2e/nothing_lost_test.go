@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -77,4 +82,40 @@ func TestAFalseWordThatNothingWasLostSumsNothingTwice(t *testing.T) {
 	if sets, _ := c.readyFor(c.Hospitals[0]); sets != "" {
 		t.Errorf("a hospital whose report was summed in the lost blocks is ready to report again on %s", sets)
 	}
+}
+
+// K14 and F431. The first hospital is away while the members move, so nothing can tell it that no score was lost.
+func TestATeamIsToldWhichHospitalsHaveRetiredItsChallenge(t *testing.T) {
+	k := newTask("sepsis", 5).withNoise(3, 16)
+	c := start(t, setup{tasks: []*task{k}})
+	c.scoreOver(5, c.submitAs(0, k.linear(0)))
+	c.Hospitals[0].Kill()
+	c.moveAllMembers()
+	c.wipe(c.Hospitals[0])
+	report := func(reports bool) {
+		cfg := lt.Must(hospital.ReadConfig(c.Hospitals[1].Config()))
+		cfg.Challenges[0].Report = &reports
+		ok(t, cfg.Write(c.Hospitals[1].Config()))
+	}
+	report(false)
+	pending := lt.Must(c.Client.Submit(c.ctx, c.Teams[0].Key, "sepsis", k.linear(1).file, ""))
+	awaitHeld := func(words string) {
+		c.await(func() error {
+			status, err := c.Client.Status(c.ctx, pending.ID)
+			if err == nil && !strings.Contains(status.Held, words) {
+				return fmt.Errorf("the status says %q", status.Held)
+			}
+			return err
+		})
+	}
+	for _, n := range c.Hospitals[:2] {
+		c.await(func() error {
+			if record, _ := c.presence(k, slices.Index(c.Hospitals, n)); !record.Duties[0].Retired {
+				return errors.New(n.Name + " has not told the ledger")
+			}
+			return nil
+		})
+	}
+	report(true)
+	awaitHeld("this challenge is retired at hospital-1, until")
 }

@@ -50,6 +50,9 @@ func misordered(layout counts.Layout, rows []int, own answers) error {
 		}
 	}
 	for t, table := range layout.Tables {
+		if err := misnumbered(layout, rows, own, t); err != nil {
+			return err
+		}
 		if table.Kind != target.Survival {
 			continue
 		}
@@ -100,9 +103,9 @@ func rankedTruths(layout counts.Layout, rows []int, t int) (truths []float64) {
 	return standardRanks(truths)
 }
 
-// MayBeMisordered reports whether a labelled sample could show that outputs are swapped, or that a risk of an event runs the wrong way.
+// MayBeMisordered reports whether a labelled sample could show that outputs or classes are swapped, or that a risk of an event runs the wrong way.
 func MayBeMisordered(spec *wire.ChallengeSpec) bool {
-	return len(spec.Targets) > 1 || spec.Targets[0].Event != ""
+	return len(spec.Targets) > 1 || spec.Targets[0].Event != "" || len(spec.Targets[0].Classes) > 0
 }
 
 // misorderedOn says if some labelled records show that a model's outputs are in the wrong order. It is nil if the model cannot be run on them.
@@ -262,13 +265,21 @@ func cumulativeHazards(truths []int) []float64 {
 	return hazards
 }
 
-func standardRanks(values []float64) []float64 {
-	sorted, ranks, squares := slices.Sorted(slices.Values(values)), make([]float64, len(values)), 0.0
+// centredRanks returns, for each value, how many more of them lie below it than above.
+func centredRanks(values []float64) []float64 {
+	sorted, ranks := slices.Sorted(slices.Values(values)), make([]float64, len(values))
 	for i, value := range values {
 		below, _ := slices.BinarySearch(sorted, value)
 		upTo, _ := slices.BinarySearch(sorted, math.Nextafter(value, math.Inf(1)))
 		ranks[i] = float64(below + upTo - len(values))
-		squares += ranks[i] * ranks[i]
+	}
+	return ranks
+}
+
+func standardRanks(values []float64) []float64 {
+	ranks, squares := centredRanks(values), 0.0
+	for _, rank := range ranks {
+		squares += rank * rank
 	}
 	for i := range ranks {
 		ranks[i] /= math.Sqrt(max(squares, 1) / float64(len(ranks)))

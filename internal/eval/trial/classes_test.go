@@ -1,0 +1,71 @@
+package trial
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// graded draws records whose classes are grades of one hidden number, with these cuts between them.
+// The model sees that number through some noise, and gives its risk of class c as output places[c].
+func graded(seed uint64, bins, records int, noise float64, cuts []float64, places []int) (layout counts.Layout, rows []int, own answers) {
+	layout = counts.Layout{Tables: target.Tables([]*wire.Target{target.Numbered(len(places), bins)})}
+	random := rand.New(rand.NewPCG(seed, 2))
+	for range records {
+		seen := random.NormFloat64()
+		truth, _ := slices.BinarySearch(cuts, (seen+noise*random.NormFloat64())/math.Hypot(1, noise))
+		risks, below := make([]float32, len(places)), 0.0
+		for class, cut := range append(slices.Clone(cuts), math.Inf(1)) {
+			upTo := math.Erfc((seen-cut*math.Hypot(1, noise))/noise/math.Sqrt2) / 2
+			risks[places[class]], below = float32(upTo-below), upTo
+		}
+		for _, table := range layout.Tables {
+			row, class := truth, slices.Index(risks, slices.Max(risks))
+			if table.AgainstRest {
+				row, class = int(one(truth == table.Positive)), int(one(risks[table.Positive] > 0.5))
+			}
+			rows, own.classes, own.risks = append(rows, row), append(own.classes, class), append(own.risks, risks[table.Positive])
+		}
+	}
+	return layout, rows, own
+}
+
+func TestOneTargetsClassesInAnotherOrderAreNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		bins, records int
+		cuts          []float64
+		places        []int
+	}{
+		"two":               {8, 100, []float64{0}, []int{1, 0}},
+		"two, with no bins": {0, 100, []float64{0}, []int{1, 0}},
+		"a rare outcome":    {8, 1000, []float64{2.1}, []int{1, 0}},
+		"three, reversed":   {8, 200, []float64{-0.5, 0.5}, []int{2, 1, 0}},
+		"three, by name":    {8, 200, []float64{-0.5, 0.5}, []int{1, 2, 0}},
+		"three, no bins":    {0, 300, []float64{-0.5, 0.5}, []int{1, 2, 0}},
+		"two among five":    {8, 2000, []float64{-1, -0.3, 0.3, 1}, []int{0, 3, 2, 1, 4}},
+	} {
+		if err := misordered(graded(1, c.bins, c.records, 0.5, c.cuts, c.places)); !strings.Contains(fmt.Sprint(err), "classes of label in another order") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestClassesInOrderPassOnAnySample(t *testing.T) {
+	for _, cuts := range [][]float64{{0}, {2.3}, {-0.1, 0.1}, {1.5, 2.5}, {-2, -1.9, -1, 0, 0.1, 0.2, 1, 2, 3}} {
+		places := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:len(cuts)+1]
+		for seed := range uint64(90) {
+			// Much noise makes the model useless, as a shuffled sample does.
+			bins, records, noise := int(seed%2*8), []int{10, 100, 1000}[seed/2%3], []float64{0.2, 1, 100}[seed/6%3]
+			if err := misordered(graded(seed, bins, records, noise, cuts, places)); err != nil {
+				t.Errorf("cuts %v, seed %d: %v", cuts, seed, err)
+			}
+		}
+	}
+}

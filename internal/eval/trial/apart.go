@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -24,6 +26,10 @@ const (
 // farApart says if the model that is scored, before its bins, is far from the team's own in one table.
 // Its score would be true, but not one of the model that the team meant.
 func farApart(table target.Table, own, scored answers) error {
+	var step float64
+	if s := table.ErrorScale; s != nil {
+		own.risks, scored.risks, step = onScale(s, own.risks), onScale(s, scored.risks), 1.5*scale.Value(s, 1)
+	}
 	sorted, records := slices.Sorted(slices.Values(own.risks)), len(own.risks)
 	rank := func(x float32) float64 {
 		below, _ := slices.BinarySearch(sorted, x)
@@ -39,7 +45,7 @@ func farApart(table target.Table, own, scored answers) error {
 		}
 		if !table.HasBins() {
 			moved += one(own.classes[i] != scored.classes[i])
-		} else if math.Abs(float64(mine-scored.risks[i])) > least {
+		} else if math.Abs(float64(mine-scored.risks[i])) > max(least, step) {
 			moved += math.Abs(rank(mine) - rank(scored.risks[i]))
 		}
 	}
@@ -52,4 +58,12 @@ func farApart(table target.Table, own, scored answers) error {
 	}
 	return fmt.Errorf("what is scored, which is the integer model or the file on rounded records, differs from yours: on the sample, "+how+". "+
 		"Round your training data to the challenge's scales, so that the model does not rely on finer digits, and keep its weights moderate", 100*moved/float64(records))
+}
+
+// onScale clips and rounds some numbers, as hospitals do before they count errors. Two that were nearly equal can then be a step apart.
+func onScale(s *wire.Scale, numbers []float32) (held []float32) {
+	for _, number := range numbers {
+		held = append(held, float32(scale.Value(s, scale.Clip(s, number))))
+	}
+	return held
 }

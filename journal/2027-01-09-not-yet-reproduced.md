@@ -11,7 +11,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
 | U1, W41 | A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
-| F311, F280 | What is left of them: another model's `--bins` are accepted, and masks that were all cropped from one picture with a fitted palette are read. | 75 |
+| F280 | What is left of it: masks that were all cropped from one picture with a fitted palette are read. | 75 |
 | | **Waits** | |
 | K15 | What is left of it: more than f disks that are lost within about one block stop the ledger until operators sign. The benchmark's checker allows one second for that block, so a drawn run can still fail where blocks are slower. | 7, 19 |
 | F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |

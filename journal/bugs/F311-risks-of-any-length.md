@@ -11,7 +11,7 @@ With one risk for each record of a model with two outputs, the Go package publis
 `Entry.Risks` was dealt among the outputs whatever its length, and neither it nor `--risks` was held against the model.
 
 ## Fix
-A wrong length and NaN are refused. Wherever the model is run on a sample, it is stopped if over a quarter of that lies beyond all the given risks. A team's own `--bins` are still taken as they are.
+A wrong length and NaN are refused. Wherever the model is run on a sample, it is stopped if over a quarter of that lies beyond all the given risks. A team's own `--bins` are judged as [F462](F462-another-models-bins.md) says.
 
 ## Cost
 A Go program cannot run an unproved model, so there only the length and the values are checked.

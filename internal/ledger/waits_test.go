@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,49 @@ func TestAFinalThatWasPassedNeedsNoMoreHospitalsThanBefore(t *testing.T) {
 		}
 		wantCleanAudit(t, c)
 	}
+}
+
+// F410. The later final's cohort is too small for its noise, so that seal takes two attempts.
+func TestAFinalThatWasPassedWithWiderNoiseNeedsNoMoreHospitalsThanBefore(t *testing.T) {
+	c := lt.New(4)
+	first, later := c.Spec("first"), c.Spec("later")
+	later.SameRecordsAs = "first"
+	for seat := range uint32(12) {
+		c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
+	}
+	for i, spec := range []*wire.ChallengeSpec{first, later} {
+		closesInAnHour(spec)
+		spec.FinalPatienceMs, spec.Noise = spec.StallMs, &wire.Noise{Budget: 21_000_000, Delta: 1e-6, Teams: 1, ScoresPerTeam: 1, LeftPerMille: 500}
+		c.Pass(lt.ChallengeMotion(spec))
+		for h := range []uint32{7, 12}[i] {
+			c.Accept(c.Enrol(lt.HospitalName(h), spec.Name, 10, 0), c.EnrolFinal(lt.HospitalName(h), spec.Name, 10))
+		}
+		c.Accept(c.Invite(spec.Name, "ada"), c.Open(spec.Name))
+		c.Save("ada", spec.Name, "model")
+	}
+	c.BlockAt(first.ClosesMs, c.NextProposer())
+	finalist := func(challenge string) *wire.Tally { return c.Tally(lt.Must(c.View().Final(challenge)).Tallies[0]) }
+	report := func(challenge string, seats []uint32) {
+		vouch, t := new(wire.Vouch), finalist(challenge)
+		for _, seat := range seats {
+			ref := lt.MadeUp(t.Number, seat, fmt.Sprint(t.NoiseWidth))
+			ref.NoiseWidth = t.NoiseWidth
+			vouch.Reports = append(vouch.Reports, ref)
+		}
+		c.Block(c.Vouches(c.Quorum(), vouch)...)
+		runFor(c, 70_000)
+	}
+	report("first", firstSeats(4))
+	report("later", seatsUpTo(7, 12))
+	report("later", seatsUpTo(7, 12))
+	if later := finalist("later"); later.Widenings == 0 || later.Seal == nil {
+		t.Fatalf("the later final was widened %d times, and has the seal %v", later.Widenings, later.Seal)
+	}
+	report("first", firstSeats(6))
+	if cohort := finalist("first").Seal.GetCohort(); len(cohort) != 6 {
+		t.Errorf("the first is over %v: %s", cohort, whyItWaits(c, finalist("first").Number))
+	}
+	wantCleanAudit(t, c)
 }
 
 // G6. The last hospital has left sepsis, and is heard only when it reports in the other challenge.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // awayFromAScore returns a stage whose last hospital has just been left out of a score, and the time after which that one is gone.
@@ -42,5 +43,31 @@ func TestAHospitalIsGoneInTimeOnAQuietLedger(t *testing.T) {
 	}
 	if waited := time.Duration(s.At.TimeMs-beganMs) * time.Millisecond; waited < lasting-time.Second || waited > lasting+2*time.Second {
 		t.Errorf("it is gone after %v, and an absence may last %v", waited, lasting)
+	}
+}
+
+// F430. A hospital that has left goes on posting its memo, which is a sign of life.
+func TestAHospitalThatHasRetiredAChallengeIsNotWaitedForAndIsGone(t *testing.T) {
+	s, lasting := awayFromAScore()
+	say := func(retired ...string) {
+		working := &wire.Working{SeenHeight: s.At.Height, Memo: make([]byte, ledger.MemoBytes), Retired: retired}
+		s.Accept(s.Entry("h9", &wire.Entry{Step: &wire.Entry_Working{Working: working}}))
+	}
+	for range 2 {
+		say("sepsis")
+		s.Rest(lasting.Milliseconds() * 6 / 10)
+	}
+	say("sepsis")
+	if number := s.saveWithout(10, 9); !s.hasGone() || !s.sealed(number)() {
+		t.Errorf("it is gone: %t; a score goes on without it: %t", s.hasGone(), s.sealed(number)())
+	}
+	say()
+	number := s.saveWithout(10, 9)
+	if s.hasGone() || s.sealed(number)() {
+		t.Errorf("once it is back, it is gone: %t; a score goes on without it: %t", s.hasGone(), s.sealed(number)())
+	}
+	say("sepsis")
+	if !s.sealed(number)() {
+		t.Error("a score still waits after it has left again")
 	}
 }

@@ -59,7 +59,7 @@ func Stalled(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
 
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
-	return (isSilent(hospital, spec, faulty) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
+	return ((isSilent(hospital, spec, faulty) || duty.Retired) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
 }
 
 func (s *step) absent(hospital *wire.Hospital, duty *wire.Duty) bool {

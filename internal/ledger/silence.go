@@ -52,7 +52,9 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 	if len(working.Memo) == MemoBytes {
 		hospital.Memo = working.Memo
 		for _, duty := range hospital.Duties {
-			duty.Retired = slices.Contains(working.Retired, ChallengeOf(duty.Panel))
+			if retired := slices.Contains(working.Retired, ChallengeOf(duty.Panel)); retired != duty.Retired {
+				duty.Retired, s.stirredPanels[duty.Panel] = retired, true
+			}
 		}
 	} else if len(working.Memo) > 0 {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital's memo has %d bytes", MemoBytes)

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Five hospitals of three cells are revoked one after another, and nothing is scored in between.
+// Seven hospitals of three cells are revoked one after another, and nothing is scored in between.
 func TestPatchesThatNoScoreHasUsedStandInNoCohortsWay(t *testing.T) {
 	s := newStage(15, nil)
 	cells := func() []*wire.Cell { return lt.Must(s.View().Panel("sepsis/test")).Cells }
@@ -21,7 +21,7 @@ func TestPatchesThatNoScoreHasUsedStandInNoCohortsWay(t *testing.T) {
 		s.serve(nil, firstSeats(15)...)
 	}
 	a, b, c := cells()[0].Seats, cells()[1].Seats, cells()[2].Seats
-	revoked := []uint32{a[4], b[2], c[1], c[3], a[3]}
+	revoked := []uint32{a[3], b[3], a[2], b[2], a[4], c[3], c[0]}
 	var sums [][]int
 	for _, seats := range [][]uint32{a, b, c, firstSeats(15, revoked...)} {
 		var sum []int
@@ -41,7 +41,7 @@ func TestPatchesThatNoScoreHasUsedStandInNoCohortsWay(t *testing.T) {
 	}
 	// Blocks that a recovery gave up may have had a sum that lacked those patches.
 	recovered.RecoveredAt = recovered.At.Height + 1
-	recovered.revoke(revoked[4])
+	recovered.revoke(revoked[6])
 	recovered.wait(4*time.Second, nil)
 	if recovered.refusal("ada") == nil {
 		t.Error("patches from before a recovery were forgotten")

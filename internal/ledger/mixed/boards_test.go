@@ -2,9 +2,11 @@ package mixed
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -144,8 +146,51 @@ func (w *world) hasNoCohortLeft(name string) bool {
 	return hasNoCohort(rule, panel, remains) && !w.shared
 }
 
+// hasNoCohort takes the rule's word only if it finds one. Otherwise it tries every sum over those who remain, with checks that share no code with the rule.
 func hasNoCohort(rule cohort.Rule, panel *wire.Panel, remains func(seat int) bool) bool {
-	history, _ := rule.PatchAhead(ledger.CohortHistory(panel), remains)
-	_, _, err := rule.Choose(history, remains)
-	return err != nil
+	history := ledger.CohortHistory(panel)
+	patched, _ := rule.PatchAhead(history, remains)
+	if _, _, err := rule.Choose(patched, remains); err == nil {
+		return false
+	}
+	left := slices.DeleteFunc(slices.Concat(history.Cells...), func(seat int) bool { return !remains(seat) })
+	for chosen := range uint(1) << len(left) {
+		if bits.OnesCount(chosen) < rule.K {
+			continue
+		}
+		var sum []int
+		for i, seat := range left {
+			if chosen>>i&1 == 1 {
+				sum = append(sum, seat)
+			}
+		}
+		sums := slices.Concat(history.Cells, history.Patches, [][]int{sum})
+		if leaksModulo(2, rule, sums) || leaksModulo(3, rule, sums) {
+			continue
+		}
+		if leak, _ := cohort.Exposed(sums, rule.K); leak == nil && dominance.Find(sums, rule.Records) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// leaksModulo tries every combination of sums, counting through their coefficients like an odometer.
+func leaksModulo(prime int, rule cohort.Rule, sums [][]int) bool {
+	coefficients, weights := make([]int, len(sums)), make([]int, len(rule.Records))
+	for i := 0; i < len(sums); {
+		for _, seat := range sums[i] {
+			weights[seat] = (weights[seat] + 1) % prime
+		}
+		coefficients[i] = (coefficients[i] + 1) % prime
+		if coefficients[i] == 0 {
+			i++
+			continue
+		}
+		i = 0
+		if covered := len(slices.DeleteFunc(slices.Clone(weights), func(w int) bool { return w == 0 })); covered > 0 && covered < rule.K {
+			return true
+		}
+	}
+	return false
 }

@@ -77,6 +77,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		notice, changed = readNotice(data), time.Now()
 		retry           <-chan time.Time // nil when all is settled
 		look            = time.After(wait.ToTick(commandsEvery))
+		generation      []byte
 	)
 	for due := true; ctx.Err() == nil; {
 		if due {
@@ -88,6 +89,10 @@ func (k *Keeper) Run(ctx context.Context) {
 			}
 		}
 		d, newDuties := k.duties.Get()
+		if !bytes.Equal(d.Generation, generation) {
+			generation = d.Generation
+			wait.Nudge(k.memoDue)
+		}
 		due = k.newlyAsked(d)
 		if due {
 			changed = time.Now()
@@ -133,7 +138,6 @@ func (k *Keeper) heedRecovery() {
 	}
 	for _, challenge := range retired {
 		k.log.Error("not reporting", "challenge", challenge, "reason", errRetired)
-		wait.Nudge(k.memoDue)
 	}
 	k.setSeats()
 	k.heeded.Store(d.Height)

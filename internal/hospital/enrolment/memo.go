@@ -21,6 +21,7 @@ type memo struct {
 	Patients uint32   // how many have withdrawn
 	Digest   [32]byte // the exclusive or of their marks
 	Retired  [32]byte // a bit for each of the hospital's first duties, set if report = false has retired its challenge
+	Followed uint64   // a height past the last recovery of its time, which a data folder with no doubt has seen, or 0
 }
 
 func memoCipher(s *site.Site) cipher.AEAD {

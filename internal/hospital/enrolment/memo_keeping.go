@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -99,16 +100,31 @@ func (r *registrar) retirements(record *wire.Hospital, d draft) (challenges []st
 	})
 }
 
-// offerMemo posts one if it is due, or if a challenge has been left or joined again, which is no secret. It returns that, or nil. The ledger takes it
-// only if there has been no other since it was as seen. The draft must be the newer of the two. Any goroutine may call it.
+// followed returns the next memo's [memo.Followed]. A folder that would have shown a fork, and has met none, so speaks for any that replaces it.
+func (r *registrar) followed(last memo, seen *duties.State, d draft) uint64 {
+	generation := r.site.Client.Generation()
+	isNews := len(generation) > 0 && bytes.Equal(generation.ID(), seen.Generation) && last.Followed <= generation.BaseHeight() && generation.BaseHeight() < seen.Height
+	isDoubted := func(duty *wire.Duty) bool {
+		challenge := ledger.ChallengeOf(duty.Panel)
+		return r.memory.IsOwnDoubt(challenge) && r.staysOut(challenge, d)
+	}
+	if !isNews || !r.memory.IsChecked() || slices.ContainsFunc(seen.Record.Duties, isDoubted) {
+		return last.Followed
+	}
+	return seen.Height
+}
+
+// offerMemo posts one if it is due, after a recovery, or if a challenge has been left or joined again, which is no secret. It returns that, or nil.
+// The ledger takes it only if there has been no other since it was as seen. The draft must be the newer of the two. Any goroutine may call it.
 func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, isDue bool) ([]byte, error) {
 	last, err := r.heedMemo(seen.Record, seen.Height)
 	next := r.nextMemo(last, seen.Record, d)
 	if err == nil && next.Retired == last.Retired {
 		err = r.noteRejoined(last, seen)
 	}
+	next.Followed = r.followed(last, seen, d)
 	retired, isNews := r.retirements(seen.Record, d)
-	if err != nil || (!isDue && !isNews && next.Retired == last.Retired) {
+	if err != nil || (!isDue && !isNews && next.Retired == last.Retired && next.Followed == last.Followed) {
 		return nil, err
 	}
 	ctx, cancel := r.site.Limit(ctx, 1)

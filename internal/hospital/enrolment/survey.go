@@ -25,7 +25,8 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := r.memory.Check(ctx, self, record, listed); err != nil {
+	kept, _ := openMemo(r.site, record) // heedMemo refuses one that cannot be read
+	if err := r.memory.Check(ctx, self, record, listed, kept.Followed); err != nil {
 		return nil, nil, err
 	}
 	r.memo, err = r.heedMemo(record, self.At().Height)

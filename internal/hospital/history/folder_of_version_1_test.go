@@ -43,7 +43,7 @@ func TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge(t *testing.T) {
 		if !isOfVersion1 {
 			check(m.noteEarlier(record))
 		}
-		check(m.Check(t.Context(), nil, record, nil), os.Remove(seen))
+		check(m.Check(t.Context(), nil, record, nil, 0), os.Remove(seen))
 		m = start(data)
 		if !m.checked.Load() { // Check then asks the members for the restore
 			check(m.retireAfterRestore(&wire.Restore{Height: 5}, record, listed))

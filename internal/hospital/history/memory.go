@@ -142,7 +142,8 @@ func (m *Memory) keepSeen() error {
 }
 
 // Check must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
-func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hospital, listed []settings.Listing) error {
+// The ledger says that an earlier folder, with no doubt, had followed it to a height.
+func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hospital, listed []settings.Listing, followed uint64) error {
 	if _, err := m.RetireDoubted(record); err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 		return m.completeVersion1(self, record)
 	}
 	m.remindAQuorum(ctx) // its witness may alone know that the members have gone back too
-	restore, err := m.lastRestore(ctx, record)
+	restore, err := m.lastRestore(ctx, record, followed)
 	if err != nil {
 		return fmt.Errorf("asking whether the ledger has been recovered: %w", err)
 	}
@@ -179,9 +180,12 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 	return nil
 }
 
+// IsChecked reports whether the folder has noted all that it doubts.
+func (m *Memory) IsChecked() bool { return m.checked.Load() }
+
 // lastRestore returns the last recovery that may have lost something, or a restore that version 1 put on the ledger, with the challenges
 // that are in doubt. It is nil if there is neither.
-func (m *Memory) lastRestore(ctx context.Context, record *wire.Hospital) (*wire.Restore, error) {
+func (m *Memory) lastRestore(ctx context.Context, record *wire.Hospital, followed uint64) (*wire.Restore, error) {
 	asking, cancel := context.WithTimeout(ctx, site.AskTimeout)
 	defer cancel()
 	view, err := m.site.Client.Consortium(asking)
@@ -197,7 +201,7 @@ func (m *Memory) lastRestore(ctx context.Context, record *wire.Hospital) (*wire.
 	if err := errors.Join(noRestore, noRecord); err != nil || m.hasSeenBeyond(restore) || byVersion1 != nil || !areAllSaidToLoseNothing(generation) {
 		return restore, err
 	}
-	accepted, err := m.reportedOnSince(ctx, record, restore.Height)
+	accepted, err := m.servedSince(ctx, record, restore.Height, followed)
 	restore.Challenges = slices.DeleteFunc(restore.Challenges, func(name string) bool { return slices.Contains(accepted, name) })
 	return restore, err
 }

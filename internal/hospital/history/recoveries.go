@@ -11,7 +11,7 @@ import (
 )
 
 // A recovery that lost nothing should retire nothing. But operators can be wrong about that, and a budget would then be spent twice.
-// So their word counts only beside another sign: more than f members had kept their folders, or this hospital has reported since.
+// So their word counts only beside another sign: more than f members had kept their folders, or this hospital has followed the ledger since.
 
 // untilLastDoubt returns a generation without its last recoveries, as far back as intact folders bear out that those lost nothing.
 func untilLastDoubt(g checkpoint.Generation, trust *identity.Trust) checkpoint.Generation {
@@ -25,9 +25,14 @@ func areAllSaidToLoseNothing(g checkpoint.Generation) bool {
 	return !slices.ContainsFunc(g, func(r *wire.Recovery) bool { return !r.Plan.NothingLost })
 }
 
-// reportedOnSince returns the challenges in which the hospital has reported on a tally that was saved after a height.
-func (m *Memory) reportedOnSince(ctx context.Context, record *wire.Hospital, height uint64) (challenges []string, _ error) {
+// servedSince returns the challenges that an earlier folder did not doubt after a height. Those are all of the hospital's,
+// if it has followed the ledger further, and else those in which it has reported on a tally that was saved later.
+func (m *Memory) servedSince(ctx context.Context, record *wire.Hospital, height, followed uint64) (challenges []string, _ error) {
 	for _, duty := range record.Duties {
+		if followed > height {
+			challenges = append(challenges, ledger.ChallengeOf(duty.Panel))
+			continue
+		}
 		if duty.Delivered == 0 {
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// K14. The operators' word that nothing was lost counts beside intact folders, or beside the hospital's own later report.
+// K14. The operators' word that nothing was lost counts beside intact folders, or beside the hospital's own later report or memo.
 func TestAHospitalThatLosesItsFolderAfterARecoveryThatLostNothingStartsAgain(t *testing.T) {
 	k := newTask("sepsis", 5).withNoise(3, 16)
 	c := start(t, setup{tasks: []*task{k}})
@@ -29,17 +29,36 @@ func TestAHospitalThatLosesItsFolderAfterARecoveryThatLostNothingStartsAgain(t *
 	c.scoreOver(5, c.submitAs(0, k.linear(1)))
 
 	c.awaitRest()
+	n := c.Hospitals[1]
+	n.Stop()
 	each(c.Members, (*local.Node).Stop)
 	each(c.Members, c.replaceByCopy)
 	c.restart(c.Members...)
 	c.recoverAll()
-	n := c.Hospitals[1]
-	n.Stop()
-	ok(t, os.Rename(n.Data(), n.Data()+"-own"))
-	if sets, _ := c.readyFor(n); sets != "" {
-		t.Errorf("on the operators' word alone, a hospital with no memory is ready for %s", sets)
+	awaitMemo := func(h int) {
+		c.await(func() error {
+			record, _ := c.presence(k, h)
+			return atLeast(int(c.Client.Generation().BaseHeight())+1, int(record.HeardHeight), "blocks precede its last memo")
+		})
 	}
-	ok(t, os.RemoveAll(n.Data()))
+	awaitMemo(2)
+	c.Hospitals[2].Kill()
+	ok(t, os.RemoveAll(c.Hospitals[2].Data()))
+	if sets, err := c.readyFor(c.Hospitals[2]); sets == "" {
+		t.Errorf("a hospital that has followed the move on its own folder, and then lost it, says %v", err)
+	}
+	c.wipe(c.Hospitals[2])
+
+	ok(t, os.Rename(n.Data(), n.Data()+"-own"))
+	for range 2 { // the memo of a folder in doubt must not vouch for the next
+		if sets, _ := c.readyFor(n); sets != "" {
+			t.Errorf("on the operators' word alone, a hospital with no memory is ready for %s", sets)
+		}
+		c.restart(n)
+		awaitMemo(1)
+		n.Stop()
+		ok(t, os.RemoveAll(n.Data()))
+	}
 	ok(t, os.Rename(n.Data()+"-own", n.Data()))
 	c.restart(n)
 	c.scoreOver(5, c.submitAs(0, k.linear(2)))

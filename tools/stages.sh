@@ -4,7 +4,7 @@
 #	tools/stages.sh FOLDER SHARED[,SHARED]... TARGET[,TARGET]...
 #
 # The shared targets are made first. Targets that are joined by commas run one after the other, which is for those that would not fit in memory together.
-# Each one's output goes to FOLDER/TARGET.log. One that fails stops no other, and lists its failing tests at once.
+# Each one's output goes to FOLDER/TARGET.log. One that fails stops no other, and lists its failing tests at once, each with the start of what it said.
 # Whatever still runs after LIMIT_SECONDS is ended, and fails. GO_SECONDS is cut to end before that, since go test prints no stacks once it is interrupted.
 # STAGES_AT_ONCE is by default one for each 4 cores and 12 GiB of free memory.
 set -euo pipefail
@@ -33,7 +33,8 @@ stage() {
 	else
 		[ "$EPOCHSECONDS" -lt "$deadline" ] || outcome='RAN OUT OF TIME'
 		kill -KILL -- -$group 2>/dev/null || true
-		failures=$(grep -aE '^ *--- FAIL|^FAIL.|^ERROR |^panic: |^fatal error: |^\s+Test\S+ \([0-9hms]+\)$' "$log" || tail -n 30 "$log" | cut -c -400)
+		failures=$(grep -aE -A 8 '^ *--- FAIL|^FAIL.|^ERROR |^panic: |^fatal error: |^\s+Test\S+ \([0-9hms]+\)$' "$log" || tail -n 30 "$log")
+		failures=$(grep -avE '^(ok |\? |--$)' <<<"$failures" | cut -c -300 || true)
 		failures+=$'\n'"See $log. The disk now has $(df -h --output=avail "$logs" | tail -n 1 | tr -d ' ') free."$'\n\n'
 	fi
 	trap - INT TERM HUP

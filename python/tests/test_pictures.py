@@ -244,3 +244,35 @@ def test_a_series_keeps_its_steps_and_its_columns() -> None:
     vitals = pd.DataFrame({"pulse": [60, 70], "pressure": [120, 130]})
     with pytest.raises(tallyboard.SetupError, match=r"row 2.*another place"):
         patients.convert(pd.DataFrame([{"x": vitals}, {"x": vitals[["pressure", "pulse"]]}]), "other", ["x"])
+
+
+def labelled(*labels: Any) -> pd.DataFrame:
+    return pd.DataFrame([[60, 120], [70, 130]], columns=pd.Index(labels))
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "is_alike"),
+    [
+        (labelled(220045, 220179), labelled(220179, 220045), False),
+        (labelled(("mean", "pulse"), ("mean", "temp")), labelled(("mean", "temp"), ("mean", "pulse")), False),
+        (labelled("pulse", "temp"), labelled("Temp", "Pulse"), False),
+        (labelled("pulse", "temp"), labelled("pulse", "pressure"), False),
+        (labelled("pulse", "temp").T, labelled("temp", "pulse").T, False),
+        (labelled("pulse", "temp").loc[0], labelled("temp", "pulse").loc[0], False),
+        ([c for _, c in labelled("pulse", "temp").items()], [c for _, c in labelled("temp", "pulse").items()], False),
+        (labelled("pulse", "temp"), labelled("Pulse", "Temp"), True),
+        (labelled("08:00", "09:00"), labelled("09:00", "10:00"), True),
+        (labelled(3, 4), labelled(4, 5), True),
+        (labelled(0, 1).T, labelled(1, 0).T, True),
+        (labelled("visit 1", "visit 2").T, labelled("visit 2", "visit 3").T, True),
+    ],
+)
+def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
+    """F424"""
+    table = pd.DataFrame([{"x": first}, {"x": second}])
+    if is_alike:
+        patients.convert(table, tmp_path / "out", ["x"])
+        np.testing.assert_array_equal(np.load(tmp_path / "out/2-0.npy"), second)
+    else:
+        with pytest.raises(tallyboard.SetupError, match=r"row 2.*another place"):
+            patients.convert(table, tmp_path / "out", ["x"])

@@ -24,8 +24,9 @@ from tallyboard.errors import ConversionError
 from tallyboard.results import Challenge
 
 # CatBoost takes no NaN for a category, so its users write some word in each gap.
-GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "unknown", "Unknown", "None", "NA", "NaN", "<NA>", "", "?", "-1"]
-GAP_WORDS += ["N/A", "n/a", "#N/A", "na", "null", "NULL", "."]
+SURE_GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "NaN", "<NA>", "", "#N/A", "null", "NULL"]
+# These can also be a category, or a word for one.
+GAP_WORDS = [*SURE_GAP_WORDS, "unknown", "Unknown", "None", "NA", "?", "-1", "N/A", "n/a", "na", "."]
 GAP_WORDS += [
     case(word.replace(" ", space))
     for word in ("unknown", "unk", "not recorded", "not known", "not available", "not reported", "missing value")
@@ -64,8 +65,8 @@ class Categorical:
         self.words = {name: [_UNSEEN, *challenge.categories[name]] for name in names}
         """By feature, the word for a gap and then that for each category."""
         self._gapless: list[str] = []
-        self.lacks: list[tuple[str, str | None]] = []
-        """Each feature and category, or None for a gap, that the model may know by some word of its own."""
+        self.lacks: dict[str, list[str | None]] = {}
+        """By feature, each category, or None for a gap, that the model may know by some word of its own."""
         self.words = {name: self._spelt(name) for name in names}
         if self._gapless:
             listed = ", ".join(self._gapless)
@@ -107,13 +108,13 @@ class Categorical:
                 )
             spelt.append(words[0] if words else category)
             lost += [] if words else [category]
-        has_stranger = bool(held - set(hashes.values()))
-        self.lacks += [(name, category) for category in lost if has_stranger]
+        strangers = held - {hashes[word] for word in [*spelt, *SURE_GAP_WORDS]}
+        self.lacks[name] = [*lost] if strangers else []
         if name not in self._challenge.may_be_missing:
             return [_UNSEEN, *spelt]
         gap = next(known([word for word in GAP_WORDS if word not in spelt]), _UNSEEN)
-        if gap == _UNSEEN and has_stranger:
-            self.lacks.append((name, None))
+        if gap not in SURE_GAP_WORDS and strangers - {hashes.get(gap)}:
+            self.lacks[name].append(None)
         if gap == _UNSEEN and next(known(spelt), None):
             self._gapless.append(name)
         return [gap, *spelt]

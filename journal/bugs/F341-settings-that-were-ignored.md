@@ -12,6 +12,7 @@ Zero stood for a setting that was left out, and a time's grid comes from the sam
 
 ## Fix
 Those zeros are refused, and so is a `max` that the sample's times pass.
+Both releases' `up` had itself written `delta = 0`, so the refusal kept its folders from opening, as `e2e.TestUpFinishesWhatVersion1HadBegun` showed. It now takes that setting out of its own files.
 
 ## Cost
 **Upgrade:** leave those settings out of a challenge's file, which gives the terms that it had.

@@ -86,6 +86,9 @@ func open(dir, binary string, prepare func(*Consortium) error) (_ *Consortium, e
 	}
 	err = prepare(c)
 	if err == nil {
+		err = c.migrateChallenges()
+	}
+	if err == nil {
 		err = c.read()
 	}
 	if err != nil {

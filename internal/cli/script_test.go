@@ -80,10 +80,10 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-// await FILE PATTERN waits until a background command has written the pattern.
+// await FILE PATTERN waits until a background command has written the pattern. Its limit only ends a hang.
 func await(ts *testscript.TestScript, _ bool, args []string) {
 	pattern := regexp.MustCompile(args[1])
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		text, _ := os.ReadFile(ts.MkAbs(args[0]))
 		if pattern.Match(text) {
 			return

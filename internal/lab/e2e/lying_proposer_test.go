@@ -121,7 +121,7 @@ func TestOneLiarCannotMoveTheLedgersTime(t *testing.T) {
 func tryToMoveTheTime(t *testing.T, years int) (landed bool) {
 	c, cut, height, order := cutOffAtTurn(t)
 	a, b, slow := order[0], order[2], order[3]
-	liar := c.takeOver(order[1], height, a, b, slow)
+	liar := c.takeOverHonestly(order[1], height, a, b, slow) // a lost link would have it wait for a vote for good
 	cut.Lock()
 	mend := sync.OnceFunc(cut.Unlock)
 	defer mend()

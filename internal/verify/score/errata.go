@@ -17,8 +17,9 @@ import (
 // A published figure never changes, even if its method turns out to be wrong. So an older score is read a second time, by the
 // newest formulas, and says where those would claim much less.
 
-// An interval is in error if the newest reaches so many times as far to one side, and a bound if the newest is so many times as great.
-const widerInterval, greaterBound = 1.5, 1.1
+// An interval is in error if the newest reaches so many times as far to one side, a bound if the newest is so many times as great,
+// and the baseline of an error if it is so many times the newest.
+const widerInterval, greaterBound, worseBaseline = 1.5, 1.1, 1.01
 
 // An Erratum says what is now known to be wrong with one figure, or with the score's sigma. It names any subgroup or table that it is confined to.
 type Erratum struct {
@@ -90,12 +91,32 @@ func (r *Result) correctBy(newest *Result) {
 	for i := range r.Tables {
 		r.Tables[i].Errata = errataOf(&r.Tables[i].Counted, &newest.Tables[i].Counted)
 	}
+	for i := range r.scored {
+		errata := &r.Errata
+		if r.Tables != nil {
+			errata = &r.Tables[i].Errata
+		}
+		addErrataOfDetails(errata, &r.scored[i], &newest.scored[i])
+	}
 	if r.Comparison == nil {
+		r.correctBaselines(newest)
 		return
 	}
 	r.Errata = errataOfPair(r.Comparison.Compared, newest.Comparison.Compared, newest.CouldMove)
 	for i, t := range newest.Comparison.Tables {
 		r.Comparison.Tables[i].Errata = errataOfPair(r.Comparison.Tables[i].Compared, t.Compared, t.CouldMove)
+	}
+}
+
+// correctBaselines is for the figure that a board gives a model which ignores the patient, where such a model could do better.
+func (r *Result) correctBaselines(newest *Result) {
+	for _, m := range metrics.All {
+		if !m.Ranks || !m.LowerIsBetter || r.Metrics.Named(m.Name) == nil {
+			continue
+		}
+		if stated, is := r.Baseline(m.Name), newest.Baseline(m.Name); stated != nil && is != nil && *stated > worseBaseline**is {
+			r.Errata.Add(m.Name, fmt.Sprintf("a model that ignores the patient could get %.4f, and not only %.4f", *is, *stated))
+		}
 	}
 }
 

@@ -2,11 +2,13 @@ package score
 
 import (
 	"encoding/json"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -72,6 +74,34 @@ func TestAnOlderComparisonSaysIfItsIntervalIsTooNarrow(t *testing.T) {
 		old := p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(row *wire.Row) { row.Figures = 2 })
 		if strings.Contains(old.Errata["brier"], "interval would now be") != areAlike {
 			t.Errorf("alike: %t, and its errata are %v", areAlike, old.Errata)
+		}
+	}
+}
+
+// F482: only the figures themselves had errata.
+func TestAnOlderScoreHasErrataOfItsPointsClassesAndBaselines(t *testing.T) {
+	const records = 6000
+	skewed := func(r *rand.Rand) patient {
+		return ofNumbers(func(x float64) float64 { return min(math.Exp(1.5+1.2*x), 90) }, 0.7)(r)
+	}
+	onGrid := &wire.Target{Grid: []float32{36, 37, 38}, Bins: 8}
+	for _, c := range []struct {
+		kind       cohortKind
+		noise      int
+		name, want string
+	}{
+		{cohortKind{target: onGrid, draw: ofNumbers(temperature, 0.9)}, 0, "observed", "would now be"},
+		{cohortKind{target: target.Numbered(2, 8), draw: ofRisk(-0.7, 3, false)}, 3, "calibration", "would now be"},
+		{cohortKind{target: target.Numbered(4, 0), draw: ofClasses(0, 1, -6, -14)}, 1, "classes", "would now be"},
+		{cohortKind{target: numberOn(gridFor(skewed, 24, 90), 7), draw: skewed}, 1, "clipped_rmse", "ignores the patient"},
+	} {
+		p, random := populationOf(c.kind, trialNoises[c.noise], false, records), rand.New(rand.NewPCG(4, 82))
+		var errata []Erratum
+		for range 10 {
+			errata = append(errata, p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(row *wire.Row) { row.Figures = 2 }).AllErrata...)
+		}
+		if !slices.ContainsFunc(errata, func(e Erratum) bool { return e.Figure == c.name && strings.Contains(e.Words, c.want) }) {
+			t.Errorf("no score has an erratum for %s", c.name)
 		}
 	}
 }

@@ -16,4 +16,4 @@ So we infer that the slow trials waited for cores, and found no wait of our own 
 An independent reading found that no figure or warning can change: results are kept for one set in one trial, nothing writes to them, and warnings still come from one reading of the team's own answers. The package's tests passed.
 
 ## Tests
-`trial.TestATrialRunsAModelOnceOnASampleOfImages` was seen to fail, with three runs.
+The test was seen to fail, with three runs. [K6](K6-the-sandbox-runs-another-graph.md) has since added one without the guards, and it is now `trial.TestATrialRunsAModelOnceWithTheGuardsAndOnceWithoutOnASampleOfImages`.

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/crossingtest"
 )
 
-// What is left out serves only admission itself, or an encoder, which is never admitted in a child.
+// What is left out serves only admission itself, or an encoder or a team's own trial, which are never admitted in a child.
 func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 	crossingtest.Check(t, func(m *Model) *Model {
 		task := Task{Shape: m.Shape, Inputs: m.Bundle, Heads: m.Outputs.Heads}
@@ -21,5 +21,5 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 			t.Fatal(err)
 		}
 		return arrived
-	}, "Nodes", "Constants", "values", "scoreNames", "maskNames", "isUnpadded", "usage.recordWork", "usage.callWork", "usage.unevenWork", "usage.surcharge", "usage.forestSaving", "usage.ensembles")
+	}, "Nodes", "Constants", "values", "scoreNames", "maskNames", "isUnpadded", "isUnguarded", "usage.recordWork", "usage.callWork", "usage.unevenWork", "usage.surcharge", "usage.forestSaving", "usage.ensembles")
 }

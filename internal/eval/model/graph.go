@@ -37,7 +37,8 @@ const maxListed, maxListedFloats = 1 << 16, 1 << 22
 
 // A graph is the part of a model that has been checked so far.
 type graph struct {
-	maskNames []string // of the outputs that are masks
+	maskNames   []string // of the outputs that are masks
+	isUnguarded bool     // as in the task
 
 	opsets   map[string]int64      // by domain
 	values   map[string]value      // by name
@@ -239,13 +240,13 @@ func (g *graph) addNode(source *onnx.Node) error {
 	if g.dropsNaNOfSoftmax(checked) {
 		asThreshold(checked, n)
 	}
-	if n.mustBeFinite {
+	if n.mustBeFinite && !g.isUnguarded {
 		checked.Input, err = g.keptFinite(checked.Input, int(results[0].shape[1]))
 		if err != nil {
 			return err
 		}
 	}
-	if n.clamp != nil {
+	if n.clamp != nil && !g.isUnguarded {
 		checked.Input[1], err = g.clamped(checked.Input[1], n.clamp)
 		if err != nil {
 			return err

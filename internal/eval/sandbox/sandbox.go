@@ -10,7 +10,7 @@
 //  2. Call [Pool.Run] for each model that [Pool.Admit] or package model has admitted. A caller that must
 //     limit, pause or time the run calls [Pool.Plan] and [Pool.Start] instead.
 //
-// Denormal numbers are read and written as zero.
+// Denormal numbers are read and written as zero, but for a model from [model.Model.Unguarded].
 //
 // What a model does wrong is a prediction that has failed. What the machine
 // does wrong is an error, and the caller should try again.

@@ -36,8 +36,12 @@ func (on Machine) runWithMasks(ctx context.Context, m *prepare.Model, o Options)
 		err = ErrNoSample
 	case err == nil:
 		var isShown bool
-		isShown, err = r.tryMasks(ctx, on, m.Spec, m.Original, sample)
+		guarded := new(outcome)
+		isShown, err = r.tryMasks(ctx, on, m.Spec, m.Original, sample, guarded)
 		isKnown = isKnown || isShown
+		if err == nil {
+			err = r.compareWithElsewhere(ctx, on, m, sample, guarded)
+		}
 	}
 	r.FarOff = cmp.Or(r.FarOff, misnamed)
 	if r.FarOff == nil && !isKnown {
@@ -47,21 +51,21 @@ func (on Machine) runWithMasks(ctx context.Context, m *prepare.Model, o Options)
 }
 
 // tryMasks also reports whether the sample shows the masks to be in the challenge's order.
-func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set) (bool, error) {
+func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set, into *outcome) (_ bool, err error) {
 	swaps, isShown := swapsOf(m, sample)
 	var (
 		judge = sample.NewJudge()
 		mu    sync.Mutex
 		drawn = map[int]bool{}
 	)
-	_, err := on.predictInSandbox(ctx, m, sample, func(patient int, masks [][]byte) error {
+	into.predictions, err = on.predictInSandbox(ctx, m, sample, func(patient int, masks [][]byte) error {
 		if !slices.ContainsFunc(masks, func(mask []byte) bool { return mask == nil }) {
 			mu.Lock()
 			drawn[patient] = true
 			mu.Unlock()
 		}
-		if judge == nil {
-			return nil
+		if err := into.noteMasks(patient, masks); err != nil || judge == nil {
+			return err
 		}
 		err := judge.Score(patient, masks)
 		for _, s := range swaps {

@@ -15,7 +15,7 @@ import (
 )
 
 // The runs are counted by a script that stands in front of Python.
-func TestATrialRunsAModelOnceOnASampleOfImages(t *testing.T) {
+func TestATrialRunsAModelOnceWithTheGuardsAndOnceWithoutOnASampleOfImages(t *testing.T) {
 	f := challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Shape: []uint32{1, 2, 2}, Label: "label", Classes: []string{"0", "1"}, Noise: challenge.NoNoise(), Inference: challenge.InferenceOff}
 	spec, b, rng := must(f.Spec()), onnx.NewBuilder(), rand.New(rand.NewPCG(1, 2))
 	pixels := b.Op("Flatten", []string{b.Input("x", onnx.DataType_FLOAT, 1, 2, 2)})
@@ -33,7 +33,7 @@ func TestATrialRunsAModelOnceOnASampleOfImages(t *testing.T) {
 	t.Setenv(ort.PathVariable, "nowhere")
 	t.Setenv(PythonVariable, script)
 	r := must(try(t, spec, b.Model().Bytes(), sample, nil))
-	if runs := len(must(os.ReadFile(script + ".runs"))); runs != 1 || r.Bins == nil || r.Exact["auroc"] == 0 {
+	if runs := len(must(os.ReadFile(script + ".runs"))); runs != 2 || r.Bins == nil || r.Exact["auroc"] == 0 {
 		t.Errorf("%d runs gave the bins %v and the figures %v", runs, r.Bins, r.Exact)
 	}
 }

@@ -115,7 +115,7 @@ func (on Machine) misorderedOn(ctx context.Context, m *prepare.Model, labelled *
 	}
 	if m.Original != nil && m.Original.LikeMasks() != nil {
 		r := new(Result)
-		if _, err := r.tryMasks(ctx, on, m.Spec, m.Original, labelled); err != nil || r.FarOff != nil {
+		if _, err := r.tryMasks(ctx, on, m.Spec, m.Original, labelled, new(outcome)); err != nil || r.FarOff != nil {
 			return r.FarOff
 		}
 	}

@@ -88,7 +88,8 @@ func predictInPython(ctx context.Context, python string, m *model.Model, set *re
 		return nil, err
 	}
 	cmd := exec.CommandContext(ctx, python, "-c", predictScript,
-		strconv.Itoa(len(m.Runnable())), strconv.Itoa(m.Batch), strings.Trim(fmt.Sprint(m.Shape), "[]"), m.Outputs.Label, m.Outputs.Scores)
+		strconv.Itoa(len(m.Runnable())), strconv.Itoa(m.Batch), strings.Trim(fmt.Sprint(m.Shape), "[]"),
+		strconv.FormatBool(m.IsUnguarded()), strconv.Itoa(m.Outputs.Width), m.Outputs.Label, m.Outputs.Scores)
 	cmd.Stdin = input
 	output, err := cmd.Output()
 	if err != nil {

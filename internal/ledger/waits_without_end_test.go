@@ -98,11 +98,8 @@ func TestOneHospitalCannotKeepATeamRankedApart(t *testing.T) {
 	}
 }
 
-// The team that is refused keeps no place, so those that have room take it again as they free it.
+// The team that is refused keeps no place, and those that have room try to take it again as they free it.
 func TestAFewTeamsJobsKeepNoOtherTeamOut(t *testing.T) {
-	if bugtest.StillOpen(t, "S52") {
-		return
-	}
 	c, holders := lt.New(4), strings.Fields("ada bob cyd dan eve fay gus hal ida jon kim lee max ned")
 	c.LaunchTraining(c.Spec("sepsis"), 60, &wire.Policy{AnyTeam: true, Budget: 40 * roundCost}, append(holders, "zoe")...)
 	large := func(title string) *wire.JobSpec {
@@ -121,10 +118,10 @@ func TestAFewTeamsJobsKeepNoOtherTeamOut(t *testing.T) {
 			return
 		}
 		if !strings.Contains(refusal.Error(), "room in the members' memory") {
-			bugtest.SetUpFailed(t, refusal)
+			t.Fatal(refusal)
 		}
 		if err := c.Block(c.Stop(team, running[team]), c.Train(team, large("second"))).Verdicts[0]; err != nil {
-			bugtest.SetUpFailed(t, err)
+			t.Fatal(err)
 		}
 	}
 	t.Error("the other teams have begun second jobs since zoe asked, and zoe's first is still refused:", refusal)

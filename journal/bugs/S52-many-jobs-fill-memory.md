@@ -1,6 +1,6 @@
 # S52: many training jobs at once could fill every member's memory
 
-**Status:** open. A few teams' large training jobs can keep another team's large job out, until hospitals or members shut those teams out.
+**Status:** fixed
 
 **Found by:** a hostile reading of the fix of P8.
 
@@ -27,6 +27,10 @@ Nothing.
 By reading and arithmetic only. A team runs one job of at most 2,000 parameters, so at 40 hospitals it holds a twentieth of the room. It could keep out another job of that size
 only with over 500 hospitals, and all jobs only with over 1,000, for as long as its own runs.
 
-## What is still open
-The fault in the title was fixed in pass 1. Among 60 hospitals, 14 jobs of 1,999 parameters filled the room. Each of their teams then stopped its job and sent another in the same block, and a fifteenth team was refused all 14 times, since a refused job keeps no place.
-`ledger.TestAFewTeamsJobsKeepNoOtherTeamOut` shows it, and is marked as expected to fail.
+## The same teams took the room again
+Among 60 hospitals, 14 jobs of 1,999 parameters filled the room. Each of their teams then stopped its job and sent another in the same block, and a fifteenth team was refused all 14 times, since a refused job keeps no place.
+
+Under rules 3 a team must leave as much room as its earlier jobs of that day took, up to half of all. So what one frees goes to a team that has had less. A queue was not chosen: a job that waited in it would hold its hospitals' budget.
+The cost is that a team's later job can be refused while the room is over half full. A job that is running still keeps its room until it ends.
+
+`ledger.TestAFewTeamsJobsKeepNoOtherTeamOut` was seen to fail without the fix.

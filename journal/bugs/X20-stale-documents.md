@@ -1,6 +1,6 @@
 # X20: after the fixes, documents still described what had been taken out
 
-**Status:** open. A score that a lying quorum has dated after the year 9999 cannot be written as JSON.
+**Status:** fixed
 
 **Found by:** a reading of the documents against the code.
 
@@ -38,6 +38,6 @@ The digests, a report's constraints and training's step were held against the co
 Each stored receipt then had the fields of its records changed, dropped, doubled or added, as a lying quorum could sign them. None of those 39,515 receipts crashed the verifier or held it up.
 With a time after the year 9999, a score cannot be written as JSON, and the browser's verifier gives no verdict.
 
-## What is still open
-The fault in the title was fixed in pass 1. A row of the year 10000 is described without an error, and then cannot be written. The browser's verifier was not run.
-`score.TestAScoreOfAnyDateIsRefusedOrCanBeWritten` shows it, and is marked as expected to fail.
+## A date after the year 9999
+A row of the year 10000 was described without an error, and then could not be written. Only a lying quorum can sign one. A row that is dated outside the years 1970 to 9999 is now refused, where every score is built.
+`score.TestAScoreOfAnyDateIsRefusedOrCanBeWritten` was seen to fail without that. The browser's verifier has the same code, and was not run.

@@ -120,6 +120,9 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 
 // describe fills in all but the bins and the results.
 func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
+	if !ledger.IsDate(row.SavedMs) || !ledger.IsDate(row.PublishedMs) {
+		return nil, fmt.Errorf("tally %d is not dated between the years 1970 and 9999", row.Tally)
+	}
 	s := &Score{
 		Submission: hex.EncodeToString(row.Id),
 		Tally:      row.Tally,

@@ -48,5 +48,6 @@ func FitProcess(cfg *Config) {
 	fair.Memory.Limit(int(capacityParts*part), leastForPools)
 	fair.Memory.Stretch(int(useful / leastPart))
 	heap.UseHugePages(ceilingParts * useful)
+	heap.KeepUnder(cfg.MemoryMiB.Bytes())
 	heap.Pace(garbageParts*useful, mostGarbageParts*useful, 0.5, ceilingParts*part)
 }

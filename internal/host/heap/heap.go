@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,6 +33,15 @@ func Pace(room, mostRoom int64, share float64, ceiling int64) {
 	(&pacer{least: room, most: mostRoom, room: room, share: share, ceiling: ceiling, at: time.Now()}).follow()
 }
 
+// hardBound is 0 for a process that has none.
+var hardBound atomic.Int64
+
+// KeepUnder has [Pace] collect harder, once a process is past its ceiling, for as long as that can keep it under so many bytes.
+// It leaves a thirty-second of those to the program itself.
+func KeepUnder(bytes int64) { hardBound.Store(forHeap(bytes)) }
+
+func forHeap(bytes int64) int64 { return bytes - bytes/32 }
+
 // limits are the reasons to keep the process small. The least of them holds.
 var limits = struct {
 	sync.Mutex
@@ -45,13 +55,17 @@ func setLimit(which *int64, bytes int64) {
 	debug.SetMemoryLimit(min(limits.machine, limits.ceiling, limits.work))
 }
 
-// limitFor returns the ceiling for a process that needs so much. It always leaves a tenth for garbage.
+// limitFor returns the ceiling for a process that needs so much. It leaves a tenth for garbage, or down to a thirty-second to stay under a bound.
 // A process that needs far more than the ceiling has none, since collecting harder would not bring it back there.
-func limitFor(needed, ceiling int64) int64 {
+func limitFor(needed, ceiling, bound int64) int64 {
 	if needed > ceiling+ceiling/4 {
 		return math.MaxInt64
 	}
-	return max(ceiling, needed+needed/10)
+	garbage := needed / 10
+	if needed < bound {
+		garbage = min(garbage, max(bound-needed, needed/32))
+	}
+	return max(ceiling, needed+garbage)
 }
 
 // needed returns the live heap, and what the runtime holds beside it that no collection would free.
@@ -94,7 +108,7 @@ func (p *pacer) follow() {
 	p.adapt((spent - p.spent) / time.Since(p.at).Seconds())
 	p.at, p.spent = time.Now(), spent
 	debug.SetGCPercent(percent(int64(samples[0].Value.Uint64()), p.room, p.share))
-	setLimit(&limits.ceiling, limitFor(needed(), p.ceiling))
+	setLimit(&limits.ceiling, limitFor(needed(), p.ceiling, hardBound.Load()))
 	runtime.AddCleanup(new(*byte), (*pacer).follow, p)
 }
 

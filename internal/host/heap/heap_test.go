@@ -28,7 +28,7 @@ func TestTheRoomGrowsOnlyWhileCollectingIsCostly(t *testing.T) {
 
 func TestTheCeilingNeverLeavesTooLittleForGarbage(t *testing.T) {
 	for needed, want := range map[int64]int64{0: 800, 700: 800, 790: 869, 1000: 1100, 1001: 1<<63 - 1} {
-		if got := limitFor(needed, 800); got != want {
+		if got := limitFor(needed, 800, 0); got != want {
 			t.Errorf("a process that needs %d is held to %d, want %d", needed, got, want)
 		}
 	}

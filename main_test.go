@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
@@ -44,6 +45,7 @@ func withConsortium(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	os.Setenv(client.StateVariable, filepath.Join(dir, "state"))
 	sample := filepath.Join(dir, "survival.csv")
 	if err := writeSurvivalRecords(sample, -1); err != nil {
 		return err

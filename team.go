@@ -19,6 +19,9 @@ import (
 
 // Team submits models under one team's key. It is safe for concurrent use.
 //
+// Like the command line, it keeps each change of members and the greatest height that it has seen in the folder TALLYBOARD_STATE,
+// or ~/.local/state/tallyboard, so that a later run takes no word from former members. If that cannot be written, each run starts from the trust file.
+//
 // Its calls wait out any trouble with the network or the members, so give each a context that ends.
 type Team struct {
 	key    *identity.Key
@@ -31,12 +34,21 @@ func NewTeam(trust *Trust, keyFile string) (*Team, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(trust.file, key, link.Routes{})
+	resumed, err := client.ResumeTrust(trust.file)
 	if err != nil {
 		return nil, err
 	}
-	return &Team{key: key, client: c}, nil
+	c, err := client.New(resumed, key, link.Routes{})
+	if err != nil {
+		return nil, err
+	}
+	t := &Team{key: key, client: c}
+	t.keep()
+	return t, nil
 }
+
+// keep never fails a call: the call's answer stands, and a program may have no disk.
+func (t *Team) keep() { _ = t.client.Keep() }
 
 // Close drops the connections. No call may be under way.
 func (t *Team) Close() { t.client.Close() }
@@ -82,6 +94,7 @@ type Entry struct {
 // If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
 // same entry again to find out, which is safe and takes no more quota.
 func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
+	defer t.keep()
 	m, bins, err := t.prepare(ctx, e)
 	if err != nil {
 		return nil, exported(err)
@@ -92,6 +105,7 @@ func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
 // Compare is [Team.Submit] for two models, which are scored on the same patients. The score has only a [Score.Comparison], and is never ranked.
 // It takes as much quota and privacy budget as one submission, and has the first entry's challenge and title.
 func (t *Team) Compare(ctx context.Context, first, second Entry) (*Submission, error) {
+	defer t.keep()
 	if second.Challenge != "" && second.Challenge != first.Challenge {
 		return nil, exported(wire.Refuse(wire.Reason_REASON_MALFORMED, "two models are compared in one challenge, and these entries name two"))
 	}
@@ -194,6 +208,7 @@ func tryHere(ctx context.Context, m *prepare.Model, o trial.Options, force bool)
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs
 // of inference are checked too if this Team submitted the model.
 func (t *Team) Wait(ctx context.Context, id string) (*Score, error) {
+	defer t.keep()
 	binary, err := hex.DecodeString(id)
 	if err != nil || len(binary) != wire.HashSize {
 		return nil, fmt.Errorf("%.80q is not the id of a submission; give the ID that Submit returned", id)

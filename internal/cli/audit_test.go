@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -60,7 +61,7 @@ func TestAFailedAuditHasItsErrorBesideItsResult(t *testing.T) {
 	}
 
 	cmd := exec.Command("tallyboard", "audit", "--json", "--trust", filepath.Join(dir, "trust.json"))
-	cmd.Env = append(os.Environ(), cli.StateVariable+"="+dir, "XDG_CONFIG_HOME="+dir)
+	cmd.Env = append(os.Environ(), client.StateVariable+"="+dir, "XDG_CONFIG_HOME="+dir)
 	out, _ := cmd.Output()
 	var result struct {
 		audit.Report

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
@@ -20,7 +21,7 @@ const OnlyMembersKeepTime = "the ledger goes by the members' clocks, but times s
 func Survey(ctx context.Context, trustFile string, routes link.Routes, nodeFolders ...string) ([]*doctor.Reply, error) {
 	trust, err := identity.ReadTrust(trustFile)
 	if err == nil {
-		trust, err = ResumeTrust(trust)
+		trust, err = client.ResumeTrust(trust)
 	}
 	if err != nil {
 		return nil, err

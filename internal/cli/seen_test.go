@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -18,7 +19,7 @@ import (
 // W537: a command may be killed as soon as it has printed, and the disk may fail while it runs.
 func TestWhatWasSeenIsKeptBeforeAResultOrElseThereIsAWarning(t *testing.T) {
 	dir, trust := t.TempDir(), lt.New(1).Trust
-	t.Setenv(StateVariable, dir)
+	t.Setenv(client.StateVariable, dir)
 	remote := &Remote{TrustFile: filepath.Join(dir, "trust.json")}
 	if err := trust.Write(remote.TrustFile); err != nil {
 		t.Fatal(err)
@@ -29,7 +30,7 @@ func TestWhatWasSeenIsKeptBeforeAResultOrElseThereIsAWarning(t *testing.T) {
 	err := a.Connect(cmd, remote, func(_ context.Context, c *Connection) error {
 		seen := link.Seen{Height: 7, History: make([]byte, 32)}
 		c.Remember(seen)
-		defer t.Setenv(StateVariable, remote.TrustFile) // which is no folder
+		defer t.Setenv(client.StateVariable, remote.TrustFile) // which is no folder
 		return a.Print(nil, func(io.Writer) {
 			kept, _ := os.ReadFile(filepath.Join(dir, identity.Fingerprint(trust.ID)+".seen"))
 			if strings.TrimSpace(string(kept)) != seen.String() {

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -243,7 +244,7 @@ func (t *tour) show(ctx context.Context, args ...string) error {
 	fmt.Fprintf(t.out, "\n  $ tallyboard %s\n", strings.Join(args, " "))
 	cmd := exec.CommandContext(ctx, t.binary, args...)
 	cmd.Dir = t.dir
-	cmd.Env = append(os.Environ(), "TALLYBOARD_TRUST=trust.json", "TALLYBOARD_PROXY=", cli.StateVariable+"="+filepath.Join(t.dir, "state"))
+	cmd.Env = append(os.Environ(), "TALLYBOARD_TRUST=trust.json", "TALLYBOARD_PROXY=", client.StateVariable+"="+filepath.Join(t.dir, "state"))
 	output, err := cmd.CombinedOutput()
 	text := string(output)
 	for line := range strings.Lines(text) {

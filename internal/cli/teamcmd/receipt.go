@@ -142,7 +142,7 @@ func (a *app) verify() *cobra.Command {
 		RunE: func(_ *cobra.Command, args []string) error {
 			trust, err := identity.ReadTrust(trustFile)
 			if err == nil {
-				trust, err = cli.ResumeTrust(trust) // to say if the signers have handed over since
+				trust, err = client.ResumeTrust(trust) // to say if the signers have handed over since
 			}
 			if err != nil {
 				return cli.SetupError{Err: err}

@@ -1,4 +1,4 @@
-package cli
+package client
 
 import (
 	"os"
@@ -10,35 +10,35 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
-// StateVariable names the folder in which commands keep what they have seen of each ledger.
+// StateVariable names the folder in which a team's programs keep what they have seen of each ledger.
 const StateVariable = "TALLYBOARD_STATE"
 
-// syncSeen merges what the client has seen of the ledger with what earlier commands kept on disk, so that
-// no answer goes back in time, and no fork goes unnoticed, from one command to the next. It keeps new handovers too.
-func syncSeen(c *Connection) error {
+// Keep merges what the client has seen of the ledger with what earlier runs kept on disk, so that
+// no answer goes back in time, and no fork goes unnoticed, from one run to the next. It keeps new handovers too.
+func (c *Client) Keep() error {
 	dir, err := stateFolder()
 	if err != nil {
 		return err
 	}
-	// Without the lock, two commands that end together could leave the lower of their heights.
+	// Without the lock, two runs that end together could leave the lower of their heights.
 	lock := flock.New(filepath.Join(dir, "lock"))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
-	if kept, err := c.Founding.Resume(keptTrust(dir, c.Founding)); err == nil && kept.Epoch() < c.Trust().Epoch() {
-		if err := c.Trust().Write(keptTrust(dir, c.Founding)); err != nil {
+	if kept, err := c.trust.Resume(keptTrust(dir, c.trust)); err == nil && kept.Epoch() < c.Trust().Epoch() {
+		if err := c.Trust().Write(keptTrust(dir, c.trust)); err != nil {
 			return err
 		}
 	}
-	return c.SyncSeen(filepath.Join(dir, identity.Fingerprint(c.Founding.ID)+".seen"))
+	return c.SyncSeen(filepath.Join(dir, identity.Fingerprint(c.trust.ID)+".seen"))
 }
 
-// ResumeTrust adds the handovers that earlier commands have seen.
+// ResumeTrust adds the handovers that earlier runs have seen.
 func ResumeTrust(trust *identity.Trust) (*identity.Trust, error) {
 	dir, err := stateFolder()
 	if err != nil {
-		return trust, nil // syncSeen warns of this
+		return trust, nil // Keep reports this
 	}
 	return trust.Resume(keptTrust(dir, trust))
 }

@@ -34,7 +34,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 
 ## Leads from independent tests
 
-- GaussianNB on the breast cancer data is now refused, where version 2 gave 0.984 for 0.992.
 - A false share of the noise's coin goes on no record.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
 - Python's `sample()` may unpack a zipped sample with no limit.

@@ -207,7 +207,7 @@ def name_quotients(model: onnx.ModelProto) -> None:
     for node in graph.node:  # the same, as skl2onnx writes it for some estimators
         if node.op_type == "LpNormalization" and any(a.name == "p" and a.i == 1 for a in node.attribute):
             node.CopyFrom(helper.make_node("Normalizer", node.input, node.output, domain=_ML, norm="L1"))
-    _prune(graph)
+    prune(graph)
 
 
 def widen_long_sums(model: onnx.ModelProto, parts: int) -> None:
@@ -263,7 +263,7 @@ def relabel(model: onnx.ModelProto, places: Sequence[int]) -> None:
     graph.node.append(_gather(graph, scores, np.argsort(places).tolist(), ordered))
     del graph.output[:]
     graph.output.append(helper.make_tensor_value_info(ordered, kind, [None, len(places)]))
-    _prune(graph)
+    prune(graph)
     # A tie goes to the first class in the model's own order. That takes a label.
     if list(places) != sorted(places) and any(map(_counts_votes, graph.node)):
         graph.node.append(helper.make_node("ArgMax", [scores], [best], axis=1, keepdims=0))
@@ -290,7 +290,7 @@ def keep_risks(model: onnx.ModelProto, places: Sequence[int]) -> None:
     graph.node.append(_gather(graph, graph.output[1].name, order if len(order) > 2 else order[1:], risks))
     del graph.output[:]
     graph.output.append(helper.make_tensor_value_info(risks, TensorProto.FLOAT, None))
-    _prune(graph)
+    prune(graph)
 
 
 def drop_final_reshape(model: onnx.ModelProto) -> None:
@@ -299,7 +299,7 @@ def drop_final_reshape(model: onnx.ModelProto) -> None:
     if last.op_type == "Reshape":
         last.op_type = "Identity"
         del last.input[1]
-        _prune(model.graph)
+        prune(model.graph)
 
 
 def side_by_side(models: Sequence[onnx.ModelProto], widths: Sequence[int], output: str | None) -> onnx.ModelProto:
@@ -335,7 +335,7 @@ def _number_classes(node: onnx.NodeProto) -> None:
             attribute.CopyFrom(helper.make_attribute(integers, range(len(attribute.strings or attribute.ints))))
 
 
-def _prune(graph: onnx.GraphProto) -> None:
+def prune(graph: onnx.GraphProto) -> None:
     """Drops what no output needs, which takes the old labels' text with it."""
     needed = {output.name for output in graph.output}
     for node in reversed(list(graph.node)):

@@ -15,7 +15,7 @@ import pytest
 from PIL import Image
 
 import tallyboard
-from tallyboard import _program, _samples, patients
+from tallyboard import _folders, _program, _samples, patients
 
 from test_geometry import dicom
 
@@ -110,7 +110,9 @@ def test_a_mask_has_the_same_labels_by_every_way() -> None:
         if is_converted:
             patients.convert("set/labels.csv", name, ["x"], {"y": "x"})
         assert answer("check", name if is_converted else "set")["trial"]["metrics"]["dice"] == 1, name
-        assert np.array_equal(_samples._mask([Path(f"set/{name}.png")], {"axes": 2, "labels": range(4)}), labels)  # type: ignore[arg-type]
+        with _folders.reader_of(Path("set")) as read:
+            mask = _samples._mask(read, [f"{name}.png"], {"axes": 2, "labels": range(4)})
+        assert np.array_equal(mask, labels)  # type: ignore[arg-type]
 
 
 def test_a_dicom_palette_gives_an_input_its_colours_and_a_mask_its_indices() -> None:
@@ -152,6 +154,26 @@ def test_a_sample_that_windows_zipped_keeps_its_arrays() -> None:
     terms: Any = SimpleNamespace(inputs={"x": {"shape": [3, 4]}}, targets=[])
     first, gap = _samples._with_arrays(pd.DataFrame({"x": ["scans\\é.png", "NA"]}), Path("sample.zip"), terms).x
     assert np.array_equal(first, LEVELS[INDICES]) and gap is None
+
+
+def test_a_zipped_sample_is_unpacked_no_further_than_the_program_read_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    np.save("set/a.npy", INDICES)
+    with zipfile.ZipFile("sample.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("labels.csv", "x\na.png\n./a.npy\n")
+        archive.write("set/L.png", "a.png")
+        archive.writestr("a.npy", Path("set/a.npy").read_bytes() + bytes(20 << 20))
+        archive.writestr("unnamed", bytes(20 << 20))
+    unpacked, read = list[bytes](), zipfile.ZipExtFile.read
+
+    def counting(file: zipfile.ZipExtFile, size: int = -1) -> bytes:
+        unpacked.append(read(file, size))
+        return unpacked[-1]
+
+    monkeypatch.setattr(zipfile.ZipExtFile, "read", counting)
+    terms: Any = SimpleNamespace(inputs={"x": {"shape": [3, 4]}}, targets=[])
+    picture, array = _samples._with_arrays(pd.DataFrame({"x": ["a.png", "./a.npy"]}), Path("sample.zip"), terms).x
+    assert np.array_equal(picture, LEVELS[INDICES]) and np.array_equal(array, INDICES)
+    assert 0 < sum(map(len, unpacked)) < 1 << 20
 
 
 @pytest.mark.parametrize(

@@ -1,9 +1,7 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
 import io
-import tempfile
 import unicodedata
-import zipfile
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +10,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tallyboard import _formats, _program, _scans
+from tallyboard import _folders, _formats, _program, _scans
 from tallyboard._scans import Values
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
@@ -52,39 +50,28 @@ def csv_of_cells(table: pd.DataFrame, separator: str = ",") -> bytes:
 
 def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.DataFrame:
     """Puts each patient's arrays in place of the names of their files, or None for an empty cell."""
-    with tempfile.TemporaryDirectory() as unpacked:
-        if not path.is_dir():
-            with zipfile.ZipFile(path) as archive:
-                for entry in reversed(archive.infolist()):  # of two with one name, the program reads the first
-                    # The program takes a name's bytes for UTF-8 whether or not it is so marked.
-                    name = entry.orig_filename.encode("utf-8" if entry.flag_bits & 0x800 else "cp437")
-                    entry.filename = name.decode(errors="replace").replace("\\", "/")
-                    archive.extract(entry, unpacked)
-            path = min(Path(unpacked).rglob("labels.csv"), key=lambda table: len(table.parts)).parent
+    with _folders.reader_of(path) as read:
         inputs = challenge.inputs.items()
-        arrays = {name: [_input(_files(path, cell), terms) for cell in records[name]] for name, terms in inputs}
+        arrays = {name: [_input(read, _files(cell), terms) for cell in records[name]] for name, terms in inputs}
         for t in challenge.targets:
             if t.mask and t.label in records:
-                arrays[t.label] = [_mask(_files(path, cell), t.mask) for cell in records[t.label]]
+                arrays[t.label] = [_mask(read, _files(cell), t.mask) for cell in records[t.label]]
     return with_columns(records, {name: pd.Series(cells, dtype=object) for name, cells in arrays.items()})
 
 
-def _files(folder: Path, cell: Any) -> list[Path]:
-    files = [folder / name.strip().replace("\\", "/") for name in str(cell).split("|")]
-    if files[0].suffix.lower() not in (".npy", ".png", ".jpg", ".jpeg"):  # the program has let it pass, so it is a gap
-        return []
-    if not all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files):
-        raise SetupError(f"cannot find {cell} within the sample")
-    return files
+def _files(cell: Any) -> list[str]:
+    files = [name.strip().replace("\\", "/") for name in str(cell).split("|")]
+    # The program has let any other pass, so it is a gap.
+    return files if files[0].lower().endswith(_formats.ARRAYS_AND_PICTURES) else []
 
 
-def _input(files: list[Path], terms: Mapping[str, Any]) -> Values | None:
+def _input(read: _folders.Reader, files: list[str], terms: Mapping[str, Any]) -> Values | None:
     """Is the twin of readFiles in package records. test_pictures.py holds the two to one set of files."""
     shape, least, items = terms["shape"], terms.get("min_shape") or terms["shape"], []
     for file in files:
-        scan = _formats.read(file)
+        scan = read(file)
         values, channels = scan.values, _scans.channels(scan)
-        channels = next((n for n, ending in _scans.ENDINGS.items() if file.name.endswith(ending)), None) or channels
+        channels = next((n for n, ending in _scans.ENDINGS.items() if file.endswith(ending)), None) or channels
         if channels and len(shape) in (2, 3, 4):
             pictures = values.reshape(-1, channels, *values.shape[-2:])
             is_whole = len(shape) == 3 and len(files) == len(pictures) == 1 and least[0] == shape[0]
@@ -97,15 +84,15 @@ def _input(files: list[Path], terms: Mapping[str, Any]) -> Values | None:
     return np.concatenate(items) if items else None
 
 
-def _mask(files: list[Path], terms: Mapping[str, Any]) -> Values | None:
+def _mask(read: _folders.Reader, files: list[str], terms: Mapping[str, Any]) -> Values | None:
     """Is the twin of readMask there: a picture's grey levels come before its indices, if they are labels."""
     if not files:
         return None
     with suppress(SetupError):  # as for a background that is transparent
-        scans = [_formats.read(file) for file in files]
+        scans = [read(file) for file in files]
         if all(_scans.channels(scan) == 1 and np.isin(scan.values, terms["labels"]).all() for scan in scans):
             return np.concatenate([np.array(scan.values, ndmin=terms["axes"]) for scan in scans])
-    return np.concatenate([np.array(_formats.read(f, is_mask=True).values, ndmin=terms["axes"]) for f in files])
+    return np.concatenate([np.array(read(f, is_mask=True).values, ndmin=terms["axes"]) for f in files])
 
 
 def _fold(name: str) -> str:

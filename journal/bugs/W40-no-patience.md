@@ -25,3 +25,6 @@ Nothing.
 ## Attempts to break the fix
 Against four real members, a published score was waited for with 25 patiences from 0 to 0.4 s, and each call gave a score whose receipt verified. A pending one raised `StillPending`, and an unknown one
 `NotFound`. A program that was killed while it saved left a hidden temporary file beside the receipt, and a patience of infinity printed a thread's traceback. Neither changed a result.
+
+An endless patience is now held to the longest wait that Python's timer allows. `test_patience_may_be_endless` was seen to fail without that.
+The hidden file is the price of never leaving half a receipt: it is what a kill between the write and the rename must leave, and nothing reads it.

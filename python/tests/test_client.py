@@ -66,6 +66,12 @@ def test_a_published_score_needs_no_patience(two: Consortium) -> None:
     assert two.teams[0].wait(score.number, patience=0).metrics == score.metrics
 
 
+@pytest.mark.filterwarnings("error::pytest.PytestUnhandledThreadExceptionWarning")
+def test_patience_may_be_endless(two: Consortium) -> None:
+    score = two.teams[0].submit(tree(0), progress=None)
+    assert two.teams[0].wait(score.number, patience=float("inf")).metrics == score.metrics
+
+
 def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
     team = two.teams[1]
     stranger = _program.run(["keygen", "team", "stranger"])["key"]

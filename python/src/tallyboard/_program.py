@@ -71,7 +71,7 @@ def output(
         env = {"TALLYBOARD_PYTHON": sys.executable, **os.environ}  # which runs a trial where there is no sandbox
         _hide_proxy(command, env)
         process = subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=subprocess.PIPE, env=env)
-        timer = threading.Timer(timeout or 0, process.kill)
+        timer = threading.Timer(min(timeout or 0, threading.TIMEOUT_MAX), process.kill)
         with process:
             try:
                 if timeout is not None:

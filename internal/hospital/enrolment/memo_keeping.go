@@ -165,12 +165,12 @@ func (r *registrar) postMemo(ctx context.Context, drafted func() draft, renews b
 	}
 }
 
-// allowsWithdrawals reports whether the terms of any frozen set let a patient withdraw, whether or not the hospital reports on it now. Those are public.
+// allowsWithdrawals reports whether a patient can withdraw from any set: by a frozen one's terms, or from a retired one whatever those are. Both are public.
 func allowsWithdrawals(self *ledger.View, record *wire.Hospital) bool {
 	return slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool {
 		name := ledger.ChallengeOf(duty.Panel)
 		challenge, err := self.Challenge(name)
-		return err != nil || (challenge.Open && (duty.Panel == ledger.TrainingPanel(name) || challenge.Spec.Noise.GetWithdrawals() > 0))
+		return err != nil || duty.Retired || (challenge.Open && (duty.Panel == ledger.TrainingPanel(name) || challenge.Spec.Noise.GetWithdrawals() > 0))
 	})
 }
 

@@ -176,12 +176,7 @@ func TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt(t *testing
 	k := newTask("sepsis", 5).withNoise(3, 20).withWithdrawals()
 	c := start(t, setup{tasks: []*task{k}})
 	n := c.Hospitals[0]
-	oldSettings, err := os.ReadFile(n.Config())
-	ok(t, err)
-	restore := func() {
-		n.Kill()
-		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Remove(filepath.Join(n.Folder, n.Name+".withdrawn.txt")), os.WriteFile(n.Config(), oldSettings, 0o600), n.Start()))
-	}
+	restore := c.backUpSettings(n)
 	for i := range 8 {
 		c.scoreOver(5, c.submit(k.linear(i)))
 	}
@@ -190,7 +185,29 @@ func TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt(t *testing
 	c.scoreOver(5, c.submit(k.linear(8)))
 	restore()
 	c.awaitLog(n, "1 patients had withdrawn from this hospital")
+	c.withdrawWhileRetired(n, restore)
+}
 
+// F432.
+func TestAWithdrawalOutlastsTheMachineUnderTermsThatAllowNone(t *testing.T) {
+	k := newTask("sepsis", 5).withNoise(3, 20).withWithdrawals()
+	k.file.Noise.Withdrawals = 0
+	c := start(t, setup{tasks: []*task{k}})
+	c.withdrawWhileRetired(c.Hospitals[0], c.backUpSettings(c.Hospitals[0]))
+}
+
+// backUpSettings returns what starts a hospital on today's settings, with no data folder and no list of withdrawals.
+func (c *cluster) backUpSettings(n *local.Node) (restore func()) {
+	oldSettings, err := os.ReadFile(n.Config())
+	ok(c.t, err)
+	return func() {
+		n.Kill()
+		ok(c.t, errors.Join(os.RemoveAll(n.Data()), os.Remove(filepath.Join(n.Folder, n.Name+".withdrawn.txt")), os.WriteFile(n.Config(), oldSettings, 0o600), n.Start()))
+	}
+}
+
+func (c *cluster) withdrawWhileRetired(n *local.Node, restore func()) {
+	t := c.t
 	memo := func() string {
 		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: n.Name}})
 		ok(t, err)

@@ -100,7 +100,7 @@ test-journeys: build
 test:
 	@tools/room.sh 25 16
 	@mkdir -p .cache && : >$(KNOWN_BUGS_LOG)
-	@tools/stages.sh .cache/test build,venv,browser,package test-race,test-heavy test-e2e test-python test-sequential lint lint-python example example-survival test-portable
+	@tools/stages.sh .cache/test build,venv,browser,package test-race,test-heavy test-e2e test-py-figures test-py-rest test-sequential lint lint-python example example-survival test-portable
 	@echo "The tests of open bugs:" && sort $(KNOWN_BUGS_LOG)
 
 .PHONY: test-race test-sequential test-heavy
@@ -143,8 +143,17 @@ lint-python: venv
 	$(VENV)/bin/ruff check --isolated --select E9,F --quiet tools/outside
 	cd python && $(abspath $(VENV))/bin/mypy
 
-test-python: package
-	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q --timeout $(PYTHON_SECONDS) --session-timeout $(GO_SECONDS) python
+# In one process these would be the longest stage.
+PYTEST = $(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q --timeout $(PYTHON_SECONDS) --session-timeout $(GO_SECONDS)
+FIGURE_TESTS := $(addprefix python/tests/,test_published_figures.py test_own_words.py test_outcomes.py)
+.PHONY: test-py-figures test-py-rest
+test-python: test-py-figures test-py-rest
+
+test-py-figures: package
+	$(PYTEST) $(FIGURE_TESTS)
+
+test-py-rest: package
+	$(PYTEST) $(addprefix --ignore ,$(FIGURE_TESTS)) python
 
 # Every estimator of scikit-learn, XGBoost and LightGBM, through real nodes. It takes about an hour.
 .PHONY: test-estimators

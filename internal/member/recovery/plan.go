@@ -43,11 +43,7 @@ func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*
 	if request.NothingLost && r.isForked() {
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger has forked, and only one of its histories can be kept")
 	}
-	decided := plan.Base.Height
-	for _, attendee := range plan.Attendees {
-		decided = max(decided, s.standings[attendee.Member].Decided)
-	}
-	// One attendee's word is enough, since it may have the only witness that is left. A liar can be left out.
+	decided := s.decided(plan)
 	if request.NothingLost && decided > plan.Base.Height {
 		knowing := s.names(func(other *wire.Standing) bool { return other.GetDecided() == decided })
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d by the word of %s, and these folders end at %d; "+
@@ -100,10 +96,19 @@ func (r *Recovery) plan(s *survey) (*wire.RecoveryPlan, error) {
 	// So many intact folders would tell hospitals that nothing is lost.
 	if checkpoint.IntactFolders(plan) > 2*r.Replica.Faulty() {
 		for _, attendee := range plan.Attendees {
-			attendee.Intact = s.canVote(s.standings[attendee.Member])
+			attendee.Intact = s.canVote(s.standings[attendee.Member]) && s.decided(plan) == plan.Base.Height
 		}
 	}
 	return plan, nil
+}
+
+// decided returns the height to which the ledger had come. One attendee's word is enough, since it may have the only witness that is left. A liar can be left out.
+func (s *survey) decided(plan *wire.RecoveryPlan) uint64 {
+	decided := plan.Base.Height
+	for _, attendee := range plan.Attendees {
+		decided = max(decided, s.standings[attendee.Member].Decided)
+	}
+	return decided
 }
 
 func (r *Recovery) sign(s *survey, plan *wire.RecoveryPlan, request *wire.RecoverRequest) error {

@@ -232,6 +232,19 @@ func TestNobodySaysThatNothingWasLostAgainstAnyAttendeesWitness(t *testing.T) {
 	}
 }
 
+// F433. Three folders went back together with their witnesses, and so pass for intact.
+func TestAPlanThatKnowsOfLostBlocksTellsHospitalsSo(t *testing.T) {
+	for beyond, isLost := range map[uint64]bool{1: false, 2: true} {
+		d := disasterOf(t, lt.New(5), "iiicc")
+		d.witnessVote(4, d.At.Height+beyond)
+		for id, r := range d.members {
+			if status := lt.Must(r.Recover(t.Context(), new(wire.RecoverRequest))); status.MayHaveLost != isLost {
+				t.Errorf("with a vote %d beyond the base, member %d says that blocks may be lost: %t", beyond, id, status.MayHaveLost)
+			}
+		}
+	}
+}
+
 // F361. The newcomers alone are a quorum, so no founder finds its own signature on the block that it lacks.
 func TestFoundersThatWentBackToBeforeALargeGrowthCanRecover(t *testing.T) {
 	d := newDisaster(t, "iiii")

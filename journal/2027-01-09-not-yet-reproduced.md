@@ -25,7 +25,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K24 | A member can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
 | R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |
 | L171 | Floods from a few addresses can starve others. | 39, 143 |
-| W40, L230 | Small faults in `wait` and large archives. | 76, 326 |
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
@@ -36,4 +35,3 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 
 - A false share of the noise's coin goes on no record.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
-- Python's `sample()` may unpack a zipped sample with no limit.

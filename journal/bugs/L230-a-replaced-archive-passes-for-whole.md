@@ -34,3 +34,4 @@ Rot that leaves a volume's size and time as they were is still found by a read o
 
 An independent attempt on real nodes emptied the storage, or removed or cut a volume, 16 times, with kills, rebuilds and restores, and 24 times more during a move. The member always had its evidence again when it answered 200, and stayed at 503 while its peers were down.
 With 1,000 volumes a probe took 3 ms on local storage. With each look at a file delayed by 4 ms, seven probes of eight answered 503, though nothing was missing.
+The listing has since looked at 32 volumes at a time. `blobs.TestALargeArchiveOnSlowStorageIsListedWellWithinAProbesPatience` was seen to take 4 s of its made-up time with one at a time. That was not run again on real nodes.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -130,17 +131,43 @@ func (k *Keeper) listVolumes() (map[string]volumeStamp, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("listing the archive: %w", err)
 	}
-	volumes := map[string]volumeStamp{}
+	var names []string
 	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), volumeSuffix) {
-			continue
+		if strings.HasSuffix(entry.Name(), volumeSuffix) {
+			names = append(names, entry.Name())
 		}
-		info, err := os.Stat(filepath.Join(k.Archive, entry.Name()))
-		if err == nil {
-			volumes[entry.Name()] = volumeStamp{info.Size(), info.ModTime().UnixNano()}
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("listing the archive: %w", err)
-		}
+	}
+	return stampsOf(names, func(name string) (fs.FileInfo, error) { return os.Stat(filepath.Join(k.Archive, name)) })
+}
+
+// looksAtOnce hides the delay of storage across a network, where a thousand looks in a row would outlast a probe.
+const looksAtOnce = 32
+
+// stampsOf leaves out a volume that has gone meanwhile.
+func stampsOf(names []string, stat func(name string) (fs.FileInfo, error)) (map[string]volumeStamp, error) {
+	var (
+		volumes = map[string]volumeStamp{}
+		mu      sync.Mutex
+	)
+	looks, failed := errgroup.WithContext(context.Background())
+	looks.SetLimit(looksAtOnce)
+	for i := 0; i < len(names) && failed.Err() == nil; i++ {
+		looks.Go(func() error {
+			info, err := stat(names[i])
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			volumes[names[i]] = volumeStamp{info.Size(), info.ModTime().UnixNano()}
+			return nil
+		})
+	}
+	if err := looks.Wait(); err != nil {
+		return nil, fmt.Errorf("listing the archive: %w", err)
 	}
 	return volumes, nil
 }

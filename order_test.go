@@ -1,6 +1,7 @@
 package tallyboard
 
 import (
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -14,7 +15,11 @@ func survivalModel(weight float32) Entry {
 	b := onnx.NewBuilder()
 	sum := b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, 2), b.Constant(onnx.NewTensor([]float32{weight, 0}, 2, 1))})
 	b.Output(sum, onnx.DataType_FLOAT, 1)
-	return Entry{Model: b.Model().Bytes(), Risks: []float32{-3, -2, -1, 0, 1, 2, 3}}
+	e, random := Entry{Model: b.Model().Bytes()}, rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		e.Risks = append(e.Risks, weight*float32(random.NormFloat64()))
+	}
+	return e
 }
 
 func TestAReversedSurvivalModelIsRefusedWithNoRuntime(t *testing.T) {

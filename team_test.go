@@ -49,6 +49,10 @@ func TestAnEntrysRisksPlaceItsBins(t *testing.T) {
 		e.Risks = append(e.Risks, float32(i)/10_000)
 	}
 	e.Risks = append(e.Risks, 1) // so that they span the model's own
+	if _, _, err := team.prepare(t.Context(), e); wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
+		t.Errorf("risks that are not the model's got %v", err)
+	}
+	e.Force = true
 	_, bins, err := team.prepare(t.Context(), e)
 	if among, _ := slices.BinarySearch(must(bins, err).Edges, 0.1); among < len(bins.Edges)*2/3 {
 		t.Errorf("the edges are %v", bins.Edges)

@@ -18,9 +18,9 @@ const (
 	mostShifted = 0.02
 )
 
-// misfit says if the bins that a team gave would lose much more of some answers than bins that were fitted to those.
+// misfit says if the bins that come of a team's own "bins" or "risks" would lose much more of some answers than bins that were fitted to those.
 // rows are the records' truths in every table, or nil.
-func misfit(layout counts.Layout, isNoisy bool, rows []int, a answers) error {
+func misfit(layout counts.Layout, isNoisy bool, rows []int, a answers, source string) error {
 	a.risks = asCounted(layout.Tables, a)
 	for t, table := range layout.Tables {
 		if !table.HasBins() || layout.Binning[t].Unfitted || table.ErrorScale != nil { // such errors are counted without bins
@@ -41,7 +41,7 @@ func misfit(layout counts.Layout, isNoisy bool, rows []int, a answers) error {
 		default:
 			continue
 		}
-		return fmt.Errorf("the bins that were given do not fit its output for %s: on the sample, %s. They may be another model's; give none, and they are fitted to this one", table.Name(), flaw)
+		return fmt.Errorf("the %s that were given do not fit its output for %s: on the sample, %s. They may be another model's; give none, and bins are fitted to this one", source, table.Name(), flaw)
 	}
 	return nil
 }

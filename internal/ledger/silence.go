@@ -60,6 +60,9 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital's memo has %d bytes", MemoBytes)
 	}
 	hospital.HeardHeight = s.at.Height
+	if working.Idle && s.Since(3) {
+		return nil
+	}
 	s.heardFrom(hospital)
 	s.claim(hospital, working.Overruns, true)
 	s.claim(hospital, working.Failures, false)

@@ -14,7 +14,7 @@ A memo was due only for seats that had passed the gate.
 The renewals at a start and every ten minutes go by the terms of the hospital's frozen sets on the ledger.
 
 ## Cost
-A memo is a sign of life. So a hospital that has left such a challenge can have scores wait for its silence again, once in ten minutes.
+Those memos ended a hospital's absence, which was [F450](F450-a-memo-ends-the-absence-of-a-node-without-records.md) and F430.
 
 ## Tests
 `e2e.TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt`.

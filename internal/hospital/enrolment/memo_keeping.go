@@ -43,6 +43,7 @@ type draft struct {
 	withdrawn []string
 	replaces  string
 	leaves    map[string]bool // by challenge: report = false, or true
+	isIdle    bool            // the node has no seat that is ready
 }
 
 // telling returns the draft with the settings' lines on reporting in place of earlier ones.
@@ -124,12 +125,14 @@ func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, 
 	}
 	next.Followed = r.followed(last, seen, d)
 	retired, isNews := r.retirements(seen.Record, d)
-	if err != nil || (!isDue && !isNews && next.Retired == last.Retired && next.Followed == last.Followed) {
+	isNews = isNews || next.Retired != last.Retired || next.Followed != last.Followed
+	if err != nil || (!isDue && !isNews) {
 		return nil, err
 	}
 	ctx, cancel := r.site.Limit(ctx, 1)
 	defer cancel()
 	working := &wire.Working{SeenHeight: seen.Height, Memo: next.seal(r.site), Retired: retired}
+	working.Idle = d.isIdle && !isNews && seen.Record.SilentMs > 0 // its silence then shows that anyway
 	return working.Memo, r.site.Client.Post(ctx, &wire.Entry{Generation: seen.Generation, Step: &wire.Entry_Working{Working: working}})
 }
 
@@ -179,7 +182,10 @@ func (k *Keeper) drafted() draft {
 	k.ConfirmConsent()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.draft
+	d := k.draft
+	seats, _ := k.Seats.Get()
+	d.isIdle = seats.SignOfLife() == 0
+	return d
 }
 
 // RenewMemo must go with the start of each task, and with each report that is sent. Its result reports, once that is known, whether the ledger has

@@ -229,3 +229,34 @@ func (c *cluster) withdrawWhileRetired(n *local.Node, restore func()) {
 	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(true) })
 	c.fail("2 patients had withdrawn from this hospital", "hospital", "enrol", "--config", n.Config())
 }
+
+// F450. Each start renews the memo, as the timer does.
+func TestTheMemosOfAHospitalThatCannotReportDoNotEndItsAbsence(t *testing.T) {
+	k := newTask("sepsis", 5).withNoise(3, 20).withWithdrawals()
+	c := start(t, setup{tasks: []*task{k}})
+	n := c.Hospitals[0]
+	n.Stop()
+	c.submit(k.linear(0))
+	var before *wire.Hospital
+	c.await(func() (err error) {
+		var absent bool
+		before, absent = c.presence(k, 0)
+		if !absent {
+			err = errors.New("it is still awaited")
+		}
+		return err
+	})
+	cfg, err := hospital.ReadConfig(n.Config())
+	ok(t, err)
+	ok(t, errors.Join(os.Remove(cfg.Challenges[0].Records), n.Start()))
+	c.await(func() error {
+		record, _ := c.presence(k, 0)
+		if slices.Equal(record.Memo, before.Memo) {
+			return errors.New("it has renewed no memo")
+		}
+		if record.AliveHeight != before.AliveHeight {
+			t.Error("the memo has counted as a sign of life")
+		}
+		return nil
+	})
+}

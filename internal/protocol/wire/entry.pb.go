@@ -4675,6 +4675,7 @@ type Working struct {
 	StuckOn       uint64                 `protobuf:"varint,2801,opt,name=stuck_on,json=stuckOn,proto3" json:"stuck_on,omitempty"`       // the oldest submission that waits for it, if more time would not help with that
 	Memo          []byte                 `protobuf:"bytes,3300,opt,name=memo,proto3" json:"memo,omitempty"`                             // replaces the hospital's, unless it is empty
 	Retired       []string               `protobuf:"bytes,3440,rep,name=retired,proto3" json:"retired,omitempty"`                       // with a memo: all the challenges on which it has stopped reporting until its operator acts
+	Idle          bool                   `protobuf:"varint,4650,opt,name=idle,proto3" json:"idle,omitempty"`                            // with a memo: it can report on nothing, so this is no sign of life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4749,6 +4750,13 @@ func (x *Working) GetRetired() []string {
 		return x.Retired
 	}
 	return nil
+}
+
+func (x *Working) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 // Unreachable names hospitals that owe a report, and have sent a member nothing for a while, or no report though they need no time.
@@ -6316,7 +6324,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
 	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
 	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\x121\n" +
-	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"\xae\x01\n" +
+	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"\xc3\x01\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
@@ -6324,7 +6332,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bfailures\x18e \x03(\x04R\bfailures\x12\x1a\n" +
 	"\bstuck_on\x18\xf1\x15 \x01(\x04R\astuckOn\x12\x13\n" +
 	"\x04memo\x18\xe4\x19 \x01(\fR\x04memo\x12\x19\n" +
-	"\aretired\x18\xf0\x1a \x03(\tR\aretired\"L\n" +
+	"\aretired\x18\xf0\x1a \x03(\tR\aretired\x12\x13\n" +
+	"\x04idle\x18\xaa$ \x01(\bR\x04idle\"L\n" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +

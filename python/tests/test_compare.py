@@ -163,9 +163,9 @@ def test_a_loss_over_classes_and_a_numbers_error(tmp_path: Path, kind: str, nois
         assert result.comparison is not None
         got: Any = result.comparison.loc[name]
         want, low, high = paired(losses[0][among], losses[1][among], greatest)
-        assert abs(got.difference - want) < (0.003 if noise == '"off"' else 1.3 * (got.high - got.low))
-        # Noise makes a subgroup's interval for the number about eight times as wide.
-        assert 0.95 < (got.high - got.low) / (high - low) < (2 if noise == '"off"' else 10)
+        assert abs(got.difference - want) < (0.003 if noise == '"off"' else got.high - got.low)
+        # Noise makes a subgroup's interval for the number about seven and a half times as wide.
+        assert 0.95 < (got.high - got.low) / (high - low) < (2 if noise == '"off"' else 8)
 
 
 def test_several_labels_with_weights_are_compared_by_their_mean(tmp_path: Path) -> None:

@@ -10,8 +10,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |
 | X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
-| U1, W41 | A mask that is a bare array is taken to lie as its input does. A Parquet duration that is marked nowhere is read as its ticks. | 75, 193 |
-| F280 | What is left of it: masks that were all cropped from one picture with a fitted palette are read. | 75 |
 | | **Waits** | |
 | K15 | What is left of it: more than f disks that are lost within about one block stop the ledger until operators sign. The benchmark's checker allows one second for that block, so a drawn run can still fail where blocks are slower. | 7, 19 |
 | F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
@@ -29,7 +27,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
 | K38 | What is left of it: the outside check cannot see one starved submission before the end, a stall while a hospital has a fault, or a loss that lacks its rank under noise. | 7, 14, 61 |
-| Y11, Y14, Y16, Y24 | Tests and judges that were eased, and have not been made strict again. Of Y24, only the limit on a team's program has. | |
+| Y11, Y14, Y16 | Tests and judges that were eased, and have not been made strict again. | |
 
 ## Leads from independent tests
 

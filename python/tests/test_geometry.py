@@ -1,6 +1,7 @@
 """A mask lands on its input's voxels or is refused, and a header's rounding moves no spacing."""
 
 import itertools
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -116,3 +117,11 @@ def test_rounded_positions_move_no_spacing(gap: float, decimals: int) -> None:
         assert patients.read("series").spacing == (gap, 1, 1)
     nifti("scan.nii", LESION, np.diag([1.2, 0.8, gap * (1 + 2e-6), 1]))
     assert patients.read("scan.nii").spacing == (1.2, 0.8, gap)
+
+
+@pytest.mark.xfail(reason="F466")
+@pytest.mark.usefixtures("files")
+def test_a_bare_array_in_another_librarys_order_is_turned_or_refused() -> None:
+    with suppress(tallyboard.SetupError):
+        scan, mask, _ = outlined("t1.nii", "bare.npy")  # slices first, as SimpleITK has them
+        assert np.array_equal(scan, mask)

@@ -253,6 +253,16 @@ def test_indices_are_labels_only_if_no_palette_can_have_been_fitted(labels: int,
     assert [each and each["trial"]["metrics"]["dice"] for each in answers] == [1 if is_read else None] * 2
 
 
+@pytest.mark.xfail(reason="F467")
+def test_masks_that_were_cut_from_one_fitted_picture_keep_their_labels_or_are_refused() -> None:
+    labels = np.array([[0, 0, 0, 0], [0, 0, 0, 2], [1, 2, 2, 2]], "uint8")
+    fitted = Image.fromarray(np.array([BLACK, RED, GREEN], "uint8")[labels]).quantize(3, Image.Quantize.FASTOCTREE)
+    fitted.crop((0, 0, 4, 2)).save("cut.png")
+    with suppress(tallyboard.SetupError):
+        patients.convert(pd.DataFrame([{"x": labels[:2], "y": "cut.png"}]), "out", ["x"], {"y": "x"})
+        assert np.array_equal(np.load(Path("out", pd.read_csv("out/labels.csv").y[0])), labels[:2])
+
+
 @pytest.mark.parametrize("cell", ["set/L.png||set/P.png", "|set/L.png", [None, INDICES], [INDICES, np.nan, INDICES]])
 def test_no_item_of_a_stack_takes_an_empty_ones_place(cell: Any) -> None:
     with pytest.raises(tallyboard.SetupError, match="is empty"):

@@ -1,6 +1,6 @@
 # R160: one team could fill every member's disk with models that were never saved
 
-**Status:** open. A team that sends 40 different models of the largest size in a day is turned away until midnight UTC, even if none was saved.
+**Status:** open. A team that sends 40 different models of the largest size in a day, while a quorum of members is up, is turned away until midnight UTC even if none was saved.
 
 **Found by:** a measurement of disks under attack.
 
@@ -35,6 +35,10 @@ A second, hostile reading found no new way to lock a team out. A retry is the sa
 A submission that is saved may name any day, which would make a member forget today's counts, but every path returns on it before the charge. In a burst of 400 on real members, with small models, every good one was scored.
 The cost above has a worst case, by arithmetic. If a team signs 45 different models of the largest size in a day, before its quota is used, three liars could hand each honest member another 40, and none be saved that day. That was not run.
 
+## An outage took the room
+While no quorum was up, a member took 40 models of a team that then had all its quota and no room. It now keeps room for what is left of the quota, unless a quorum has just confirmed its state. The team is told to try again.
+That costs one round of messages, and only to a team that has had many models go unsaved. `tallies.TestAnOutageLeavesATeamRoomForItsWholeQuota` was seen to fail without it.
+
 ## What is still open
-The fault in the title was fixed in pass 3. While no block was made, a member took 40 models and refused the next, though the team had all its quota. The case of three liars was not run.
+If a quorum answers and yet saves nothing, a member still takes 40 models and refuses the next. It has vouched for those, so it may delete none, and `TestModelsThatAreNeverSavedTakeNoMoreThanTwiceTheQuota` forbids it a 41st. The case of three liars was not run.
 `tallies.TestATeamWhoseModelsWereNeverSavedIsNotTurnedAway` shows it, and is marked as expected to fail.

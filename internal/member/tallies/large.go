@@ -105,7 +105,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 
 // keepForItsDay charges a large model to its team, and keeps it from being discarded before its submission's day is past.
 func (w *Worker) keepForItsDay(request *ledger.Request) error {
-	if err := w.limits.stored.charge(request, int(request.Submission.ModelBytes)); err != nil {
+	if err := w.chargeModel(w.life, request, int(request.Submission.ModelBytes)); err != nil {
 		return err
 	}
 	return w.Blobs.PutDay(request.Submission)

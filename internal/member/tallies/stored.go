@@ -1,6 +1,7 @@
 package tallies
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"sync"
@@ -29,9 +30,22 @@ type teamModels struct {
 	models map[[16]byte]bool // the first half of each hash
 }
 
-// charge must come before a model is stored or kept for its submission's day. A model is charged once for each day, however
+// chargeModel must come before a model is stored or kept for its submission's day. It keeps room for what is left of the team's quota,
+// unless a quorum confirms that the ledger is up. Models that are sent in an outage would otherwise take it, and never be saved.
+func (w *Worker) chargeModel(ctx context.Context, request *ledger.Request, modelBytes int) error {
+	kept := ledger.QuotaLeft(request.Team, request.Submission.Day) * partsOfLargest
+	if w.limits.stored.charge(request, modelBytes, dailyParts-kept) == nil {
+		return nil
+	}
+	if err := w.Replica.AwaitReadIndex(ctx); err != nil {
+		return err
+	}
+	return w.limits.stored.charge(request, modelBytes, dailyParts)
+}
+
+// charge refuses a model that would take its team past so many parts. A model is charged once for each day, however
 // often it comes and whoever brings it, so nobody else can use up a team's room, and the team can always send the same again.
-func (s *storedModels) charge(request *ledger.Request, modelBytes int) error {
+func (s *storedModels) charge(request *ledger.Request, modelBytes, mostParts int) error {
 	day, key, model := request.Submission.Day, string(request.Team.Card.Key), [16]byte(request.Submission.Model)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -49,7 +63,7 @@ func (s *storedModels) charge(request *ledger.Request, modelBytes int) error {
 	}
 	limit := int64(request.Challenge.Spec.MaxModelBytes)
 	parts := team.parts + int((int64(modelBytes)*partsOfLargest+limit-1)/limit)
-	if parts > dailyParts {
+	if parts > mostParts {
 		return link.Busy(fmt.Sprintf("the models that %s has sent today take the room of twice its quota, so no other is taken until midnight UTC", request.Team.Card.Name), longestRetry)
 	}
 	team.parts, team.models[model] = parts, true

@@ -18,10 +18,10 @@ func TestAModelIsChargedOnceForEachDayAndByItsSize(t *testing.T) {
 				Submission: &wire.Submission{Day: day, Model: wire.Hash(fmt.Append(nil, n))},
 				Team:       &wire.Team{Card: new(wire.Card)}, Challenge: &wire.Challenge{Spec: &wire.ChallengeSpec{MaxModelBytes: limit}},
 			}
-			if s.charge(request, size) != nil {
+			if s.charge(request, size, dailyParts) != nil {
 				break
 			}
-			if err := s.charge(request, size); err != nil {
+			if err := s.charge(request, size, dailyParts); err != nil {
 				t.Errorf("the same model again: %v", err)
 			}
 		}

@@ -1,8 +1,10 @@
 package tallies_test
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -12,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// No block is made, as in an outage, so the team keeps its whole quota.
+// A quorum answers and no block is made, so the team keeps its whole quota.
 func TestATeamWhoseModelsWereNeverSavedIsNotTurnedAway(t *testing.T) {
 	if bugtest.StillOpen(t, "R160") {
 		return
@@ -34,6 +36,36 @@ func TestATeamWhoseModelsWereNeverSavedIsNotTurnedAway(t *testing.T) {
 		}
 		if err != nil {
 			bugtest.SetUpFailed(t, err)
+		}
+	}
+}
+
+// R160. While no quorum confirms the member's state, the team sends one model after another, and gives each up.
+func TestAnOutageLeavesATeamRoomForItsWholeQuota(t *testing.T) {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.MaxModelBytes = uint32(len(membertest.Model(1)))
+	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
+	r, weight := stoppedRig(t, c), float32(0)
+	send := func(ctx context.Context) error {
+		weight++
+		offer, err := r.Admit(r.Request("ada", "sepsis", membertest.Model(weight)), false)
+		if err != nil {
+			return err
+		}
+		return r.Worker.Accept(ctx, offer)
+	}
+	r.Block()
+	r.FallBehind()
+	for range 2 * ledger.DailyQuota {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		_ = send(ctx) // none is saved either way
+		cancel()
+	}
+	r.CatchUp()
+	for sent := range ledger.DailyQuota {
+		if err := send(t.Context()); err != nil {
+			t.Fatalf("after the outage and %d more: %v", sent, err)
 		}
 	}
 }

@@ -25,9 +25,10 @@ A search that finds nothing can now use all its work, which took up to 0.25 s on
 
 ## Tests
 `cohort.TestAPatchedPanelWithASafeSumGetsACohort` and `TestAPanelWithASafeSumGetsACohort` were seen to fail without the fix. `TestTheExactTestAgreesWithEveryCombination` holds the new test to brute force, and `TestAnAuditConfirmsTheLastResortsOfAGreatK` the audit's work.
-The mixed simulation no longer takes the rule's word that no cohort exists, and tries every sum itself.
+The mixed simulation no longer takes the rule's word that no cohort exists, and tries every sum itself ([F493](F493-the-simulation-excused-waits.md)).
 `ledger.TestPatchesThatNoScoreHasUsedStandInNoCohortsWay` revokes seven where it revoked five, since those five now have a cohort without forgetting a patch.
 
 ## What is still open
 A panel that has had all its patches gets no more, latecomers still join only K at a time, and shared records with subgroups get no patch. The work is bounded, and the problem is NP-hard.
-Marked as expected to fail: `cohort.TestAPanelThatHasHadAllItsPatchesGetsASafeCohort`.
+Training gets no patch ahead of a seal, and a panel of under 2K waits for an absent hospital even before its first sum.
+Marked as expected to fail: `cohort.TestAPanelThatHasHadAllItsPatchesGetsASafeCohort`, and `mixed.TestNoTallyWaitsWhileASafeCohortExists`, whose seeds have the other cases.

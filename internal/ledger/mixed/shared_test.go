@@ -13,7 +13,7 @@ func TestEveryFeatureOnSharedRecordsWithSubgroups(t *testing.T) {
 	if *realFlag {
 		t.Skip("real reports do not follow these subgroups")
 	}
-	playAll(t, kind{shared: true}, 12, nil, "sums with subgroups in a later challenge", "sums with subgroups that left a hospital out")
+	playAll(t, kind{shared: true}, 12, []uint64{458977141326}, "sums with subgroups in a later challenge", "sums with subgroups that left a hospital out")
 }
 
 // share fits drawn terms to shared records. It reports whether they are the later challenge's, which must wait for the first to open.
@@ -75,23 +75,6 @@ func (w *world) joinAt(h *hospital, spec *wire.ChallengeSpec) int {
 	return h.joinAt
 }
 
-// excuseOnSharedRecords is excuse where subgroups, or another challenge's sums, can leave a panel no cohort from the start.
-// One that has had a cohort must keep it, unless one of its own hospitals is revoked.
-func (w *world) excuseOnSharedRecords(t *wire.Tally) string {
-	panel, spec := lt.Must(w.view.Panel(t.Panel)), w.challenge(t.Panel).Spec
-	switch {
-	case w.hasRevoked(t.Panel) && t.Entered == 0 && len(panel.Cells) > 0:
-		return "tallies that revocations leave without any safe cohort"
-	case len(spec.Groupings) == 0 && panel.SharedHistory == "" && !w.hasRevoked(t.Panel):
-		return ""
-	case t.Entered != 0 && lt.Must(w.view.Final(spec.Name)).Sealed == nil:
-		return "finalists whose panel has no cohort"
-	case t.Entered == 0 && len(panel.Cells) == 0:
-		return "tallies whose panel has no cell"
-	}
-	return ""
-}
-
 // checkSharedSums holds every combination of both challenges' sums against the true sizes, of whole sets and of each subgroup.
 func (w *world) checkSharedSums() {
 	type pool struct{ final, subgroups bool }
@@ -102,11 +85,7 @@ func (w *world) checkSharedSums() {
 			continue
 		}
 		panel, spec := lt.Must(w.view.Panel(t.Panel)), w.challenge(t.Panel).Spec
-		var sum []int
-		for _, seat := range t.Seal.Cohort {
-			sum = append(sum, w.placeOf(panel.Seats[seat].Hospital))
-		}
-		slices.Sort(sum)
+		sum := w.placesOf(panel, t.Seal.Cohort)
 		pools := []pool{{final: t.Entered != 0}}
 		if len(spec.Groupings) > 0 {
 			pools = append(pools, pool{t.Entered != 0, true})

@@ -12,7 +12,7 @@ func TestEveryTallyEndsThoughAShortlistComesAfterALaterClose(t *testing.T) {
 	if *realFlag {
 		t.Skip("real reports do not follow these subgroups")
 	}
-	playAll(t, kind{shared: true, shortlist: true}, 12, nil, "shortlists after a later final had begun")
+	playAll(t, kind{shared: true, shortlist: true}, 12, []uint64{985136998976}, "shortlists after a later final had begun")
 }
 
 func (w *world) expectShortlist(spec *wire.ChallengeSpec) {

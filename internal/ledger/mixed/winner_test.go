@@ -1,0 +1,157 @@
+package mixed
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// Faults do not change the winner. The world knows how good each model is at each hospital, and so which of a team's would rank it if all
+// had been scored over everyone. With exact counts, once the ledger is at rest, the board that readers see must rank the team by that one.
+
+const misled = "teams whose highest first score was not their best model's"
+
+func TestFaultsDoNotChangeTheWinner(t *testing.T) {
+	playAll(t, kind{exact: true}, 12, []uint64{242111265989, 242111265990, 242111266000}, misled, "best scores that followed their board to fewer records")
+}
+
+func TestFaultsDoNotChangeTheWinnerWhereModelsSuitSomeHospitals(t *testing.T) {
+	playAll(t, kind{exact: true, specialists: true}, 6, nil, misled)
+}
+
+// meritOver returns a submission's figure over some seats of its panel. No two have the same over one cohort.
+// Hospitals' patients differ in difficulty by far more than models do in quality.
+func (w *world) meritOver(first *wire.Tally, seats []uint32) int64 {
+	panel, sum := lt.Must(w.view.Panel(first.Panel)), uint64(0)
+	for _, seat := range seats {
+		h := uint64(w.placeOf(panel.Seats[seat].Hospital))
+		merit := first.Number*7919%10007 + h*7%13*20_000
+		if w.specialists {
+			merit += (first.Number + 3) * (h + 5) * 7919 % 101 * 1000
+		}
+		sum += merit * panel.Seats[seat].Records
+	}
+	return int64(sum/recordsOf(panel, seats)<<20 - first.Number + 1<<20)
+}
+
+func (w *world) firstOf(t *wire.Tally) *wire.Tally { return w.tally(cmp.Or(t.Rescores, t.Number)) }
+
+// meritOf returns the figure of a sealed tally.
+func (w *world) meritOf(t *wire.Tally) int64 { return w.meritOver(w.firstOf(t), t.Seal.Cohort) }
+
+// bestsBy returns each team's published submission on a panel with the greatest merit. A proved one is better than any other.
+func (w *world) bestsBy(panel string, merit func(first *wire.Tally) int64) map[string]*wire.Tally {
+	bests := map[string]*wire.Tally{}
+	for _, t := range w.scoresOn(panel) {
+		if t.Rescores != 0 || t.Result == nil || ledger.IsPair(t) {
+			continue
+		}
+		if best := bests[t.Team]; best == nil || (t.Proof != nil && best.Proof == nil) || ((t.Proof == nil) == (best.Proof == nil) && merit(t) > merit(best)) {
+			bests[t.Team] = t
+		}
+	}
+	return bests
+}
+
+// bests returns each team's best as if every hospital that can be in a sum had been in each.
+func (w *world) bests(panel string) map[string]*wire.Tally {
+	var everyone []uint32
+	for _, cell := range lt.Must(w.view.Panel(panel)).Cells {
+		everyone = append(everyone, cell.Seats...)
+	}
+	return w.bestsBy(panel, func(first *wire.Tally) int64 { return w.meritOver(first, everyone) })
+}
+
+// boardOf returns what a reader makes of a challenge's rows, with merits for accuracies. Pairs have no rank, and are left out.
+func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
+	panel := lt.Must(w.view.Panel(ledger.TestPanel(spec.Name)))
+	var scores []*score.Score
+	for n := range lt.Must(w.view.Board(spec.Name)).Rows {
+		row := lt.Must(wire.Decode[wire.Row](lt.Must(w.view.EncodedRow(spec.Name, n))))
+		t := w.tally(row.Tally)
+		s := &score.Score{
+			Tally: row.Tally, Team: row.Team, Published: time.UnixMilli(row.PublishedMs), Records: recordsOf(panel, row.Cohort), InferenceProved: t.Proof != nil,
+			Rescores: row.Rescores, Dropouts: row.Dropouts, AfterResult: row.AfterResult, FiguresVersion: row.Figures,
+		}
+		for _, seat := range row.Cohort {
+			s.Hospitals = append(s.Hospitals, panel.Seats[seat].Hospital)
+		}
+		s.Metrics.Accuracy = new(float64(w.meritOf(t)))
+		if !ledger.IsPair(t) {
+			scores = append(scores, s)
+		}
+	}
+	return board.New(&wire.ChallengeSpec{Name: spec.Name, Targets: spec.Targets, RankBy: "accuracy", StallMs: spec.StallMs}, scores, false)
+}
+
+// canFollow reports whether a team's best can be scored over a new cohort: the team is not revoked, the members have set aside
+// neither its finalist nor a second score, and none of those was given up since a hospital had used up its coin by lying.
+func (w *world) canFollow(best *wire.Tally) bool {
+	isRevoked := lt.Must(w.view.Party(lt.Must(w.view.TeamNamed(best.Team)).Card.Key)).Revoked
+	return !isRevoked && !slices.ContainsFunc(slices.Concat(w.scoresOn(best.Panel), w.scoresOn(ledger.FinalPanel(ledger.ChallengeOf(best.Panel)))), func(t *wire.Tally) bool {
+		lostItsCoin := t.Rescores != 0 && t.Dropped != nil && w.committedTwice[t.Number]
+		return cmp.Or(t.Rescores, t.Entered) == best.Number && (t.Grounds != wire.Grounds_GROUNDS_UNSPECIFIED || lostItsCoin)
+	})
+}
+
+// checkBoards judges each board with exact counts that has nothing left to do. A budget here has at most eight scores to spare.
+func (w *world) checkBoards() {
+	for _, spec := range w.specs {
+		name := ledger.TestPanel(spec.Name)
+		bests := w.bests(name)
+		if *realFlag || spec.Noise != nil || len(bests) == 0 || slices.ContainsFunc(w.agenda.Collecting, func(n uint64) bool { return w.tally(n).Panel == name }) {
+			continue
+		}
+		w.events["boards"]++
+		for team, highest := range w.bestsBy(name, w.meritOf) {
+			if highest.Number != bests[team].Number {
+				w.events[misled]++
+			}
+		}
+		if wrong := w.misranked(w.boardOf(spec), bests); wrong != nil {
+			w.trace("%s is not ranked by %d on %s", wrong.Team, wrong.Number, name)
+			w.checkNoCohort(name, w.presentOn(name), "a team is not ranked by its best model")
+			s := w.searchOn(name)
+			if w.shared && slices.ContainsFunc(s.classesOf(w.presentOn(name)), func(c class) bool { return lt.Must(s.find(c.present)) != nil }) {
+				w.fail("a team is not ranked by its best model on shared records, though a safe cohort takes no patch", "%s on %s", wrong.Team, name)
+			}
+		}
+	}
+}
+
+// misranked returns a team's best by which the board does not rank it, or nil. The proved ones, or all if none is, must be in
+// the first group. And some cohort must have them all.
+func (w *world) misranked(b *board.Board, bests map[string]*wire.Tally) (wrong *wire.Tally) {
+	var due []*wire.Tally
+	for _, team := range slices.Sorted(maps.Keys(bests)) {
+		if w.canFollow(bests[team]) {
+			due = append(due, bests[team])
+		}
+	}
+	for _, best := range due {
+		i := slices.IndexFunc(b.Groups[0].Scores, func(r board.Ranked) bool { return r.Team == best.Team })
+		if (best.Proof != nil || !b.Groups[0].Proved) && (i < 0 || cmp.Or(b.Groups[0].Scores[i].Rescores, b.Groups[0].Scores[i].Tally) != best.Number) {
+			return best
+		}
+	}
+	for _, of := range b.Scores {
+		i := slices.IndexFunc(due, func(best *wire.Tally) bool {
+			return !slices.ContainsFunc(b.Scores, func(s *score.Score) bool {
+				return cmp.Or(s.Rescores, s.Tally) == best.Number && slices.Equal(s.Hospitals, of.Hospitals)
+			})
+		})
+		if i < 0 {
+			return nil
+		}
+		wrong = due[i]
+	}
+	return wrong
+}

@@ -37,7 +37,7 @@ func isSilent(hospital *wire.Hospital, spec *wire.ChallengeSpec, faulty int) boo
 }
 
 // MemoBytes is the size of every memo that a hospital keeps on the ledger, so that none shows anything.
-const MemoBytes = 104
+const MemoBytes = 168
 
 func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 	if working.SeenHeight < hospital.HeardHeight || working.SeenHeight >= s.at.Height {

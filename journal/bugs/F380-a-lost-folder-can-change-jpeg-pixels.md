@@ -1,6 +1,6 @@
 # F380: a lost data folder can change the pixels of a set first scored during an upgrade
 
-**Status:** open
+**Status:** open. It is left only for a folder that is lost before the switch to rules 3.
 
 **Found by:** the work on the fix of [F324](F324-a-restart-changes-a-frozen-jpeg-set.md).
 
@@ -12,7 +12,13 @@ a submission was then saved before the rules left version 1, or those that were 
 The ledger says neither which program made a report nor when a set was enrolled.
 
 ## What was weighed
-Version 1's pixels for every set that is read under rules 1 would give the same fault to each set that is first scored after the switch, which is the usual case. The cure is to put the choice in the hospital's memo on the ledger. That was not tried.
+Version 1's pixels for every set that is read under rules 1 would give the same fault to each set that is first scored after the switch, which is the usual case. To read such a set again at the switch would cure that, but a submission just then would find every hospital absent.
+
+## Fix
+In part. The choice goes into the hospital's memo at the switch to rules 3, or within ten minutes of being made, and a new folder takes it from there. Earlier rules keep nothing for a hospital.
+
+## Cost
+A memo has 64 bytes more.
 
 ## Tests
-`site.TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade` is marked as expected to fail.
+`enrolment.TestTheMemoGivesANewFolderTheChoiceOfPixels` was seen to fail. `site.TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade` is marked as expected to fail.

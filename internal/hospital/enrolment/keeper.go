@@ -77,7 +77,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		notice, changed = readNotice(data), time.Now()
 		retry           <-chan time.Time // nil when all is settled
 		look            = time.After(wait.ToTick(commandsEvery))
-		generation      []byte
+		before          = new(duties.State)
 	)
 	for due := true; ctx.Err() == nil; {
 		if due {
@@ -89,10 +89,10 @@ func (k *Keeper) Run(ctx context.Context) {
 			}
 		}
 		d, newDuties := k.duties.Get()
-		if !bytes.Equal(d.Generation, generation) {
-			generation = d.Generation
+		if !bytes.Equal(d.Generation, before.Generation) || (before.Rules != 0 && d.Rules != before.Rules) {
 			wait.Nudge(k.memoDue)
 		}
+		before = d
 		due = k.newlyAsked(d)
 		if due {
 			changed = time.Now()

@@ -20,9 +20,19 @@ import (
 type memo struct {
 	Patients uint32   // how many have withdrawn
 	Digest   [32]byte // the exclusive or of their marks
-	Retired  [32]byte // a bit for each of the hospital's first duties, set if report = false has retired its challenge
+	Retired  dutySet  // those whose challenge report = false has retired
 	Followed uint64   // a height past the last recovery of its time, which a data folder with no doubt has seen, or 0
+	// Those on which the hospital has chosen the pixels of its large images, and those on which it chose version 1's.
+	HasPixels, HasFirstPixels dutySet
 }
+
+// A dutySet has a bit for each of the hospital's first duties.
+type dutySet [mostDuties / 8]byte
+
+const mostDuties = 256
+
+func (s dutySet) has(duty int) bool { return duty < mostDuties && s[duty/8]&(1<<(duty%8)) != 0 }
+func (s *dutySet) add(duty int)     { s[duty/8] |= 1 << (duty % 8) }
 
 func memoCipher(s *site.Site) cipher.AEAD {
 	key := s.Key.Derive("memo key", s.Trust.ID)
@@ -119,6 +129,4 @@ func (m memo) checkList(s *site.Site, ids []string, replaces string) error {
 		m.Patients, s.Name, name)
 }
 
-func (m memo) isRetired(duty int) bool {
-	return duty/8 < len(m.Retired) && m.Retired[duty/8]&(1<<(duty%8)) != 0
-}
+func (m memo) isRetired(duty int) bool { return m.Retired.has(duty) }

@@ -27,12 +27,15 @@ const (
 	longestMemoPause = 2 * time.Second
 )
 
-// heedMemo opens the memo that the ledger had at a height, and retires what that says was retired. Every reading of one goes through it.
+// heedMemo opens the memo that the ledger had at a height, and gives the data folder its retirements and its choices of pixels. Every reading of one goes through it.
 func (r *registrar) heedMemo(record *wire.Hospital, height uint64) (memo, error) {
 	m, err := openMemo(r.site, record)
 	for i, duty := range record.GetDuties() {
 		if m.isRetired(i) {
 			err = errors.Join(err, r.memory.HeedLeaving(ledger.ChallengeOf(duty.Panel), height))
+		}
+		if m.HasPixels.has(i) {
+			err = errors.Join(err, r.site.KeepPixels(duty.Panel, m.HasFirstPixels.has(i)))
 		}
 	}
 	return m, err
@@ -68,11 +71,17 @@ func (r *registrar) nextMemo(last memo, record *wire.Hospital, d draft) memo {
 	if last.checkList(r.site, d.withdrawn, d.replaces) == nil {
 		next = last.with(marksOf(r.site, d.withdrawn))
 	}
-	next.Retired = [32]byte{}
-	for i, duty := range record.Duties[:min(len(record.Duties), 8*len(next.Retired))] {
+	next.Retired = dutySet{}
+	for i, duty := range record.Duties[:min(len(record.Duties), mostDuties)] {
 		challenge := ledger.ChallengeOf(duty.Panel)
 		if r.staysOut(challenge, d) && (last.isRetired(i) || !r.onlyDoubts(challenge, d)) {
-			next.Retired[i/8] |= 1 << (i % 8)
+			next.Retired.add(i)
+		}
+		if first, isKept := r.site.KeptPixels(duty.Panel); isKept && !last.HasPixels.has(i) {
+			next.HasPixels.add(i)
+			if first {
+				next.HasFirstPixels.add(i)
+			}
 		}
 	}
 	return next
@@ -115,8 +124,8 @@ func (r *registrar) followed(last memo, seen *duties.State, d draft) uint64 {
 	return seen.Height
 }
 
-// offerMemo posts one if it is due, after a recovery, or if a challenge has been left or joined again, which is no secret. It returns that, or nil.
-// The ledger takes it only if there has been no other since it was as seen. The draft must be the newer of the two. Any goroutine may call it.
+// offerMemo posts one if it is due, after a recovery or a choice of pixels, or if a challenge has been left or joined again. None of those is a secret.
+// It returns that, or nil. The ledger takes it only if there has been no other since it was as seen. The draft must be the newer of the two. Any goroutine may call it.
 func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, isDue bool) ([]byte, error) {
 	last, err := r.heedMemo(seen.Record, seen.Height)
 	next := r.nextMemo(last, seen.Record, d)
@@ -125,7 +134,7 @@ func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, 
 	}
 	next.Followed = r.followed(last, seen, d)
 	retired, isNews := r.retirements(seen.Record, d)
-	isNews = isNews || next.Retired != last.Retired || next.Followed != last.Followed
+	isNews = isNews || next.Retired != last.Retired || next.Followed != last.Followed || next.HasPixels != last.HasPixels
 	if err != nil || (!isDue && !isNews) {
 		return nil, err
 	}

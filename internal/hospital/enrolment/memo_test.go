@@ -2,8 +2,11 @@ package enrolment
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -158,6 +161,32 @@ func TestAReportTrueUndoesOnlyTheRetirementsBeforeIt(t *testing.T) {
 		k.ConfirmConsent()
 		if k.registrar.memory.IsRetired(k.listed[0], k.listed) == step.reports {
 			t.Errorf("at step %d, it reports: %t", i, !step.reports)
+		}
+	}
+}
+
+// F380.
+func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
+	spec := &wire.ChallengeSpec{Shape: []uint32{3, 224, 224}}
+	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: ledger.TestPanel("tables")}, {Panel: ledger.TestPanel("scans")}, {Panel: ledger.FinalPanel("scans")}}}
+	chosen := map[string]bool{ledger.TestPanel("scans"): true, ledger.FinalPanel("scans"): false}
+	lost, next := keeperOf(t, new(settings.Config)).registrar, keeperOf(t, new(settings.Config)).registrar
+	next.site.Trust = lost.site.Trust
+	for panel, first := range chosen {
+		path := filepath.Join(lost.site.Data, "first-pixels", panel)
+		lt.Must(0, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, fmt.Append(nil, first), 0o600)))
+	}
+	kept := lost.nextMemo(memo{}, record, draft{})
+	if next.nextMemo(kept, record, draft{}) != kept {
+		t.Error("an empty folder's memo forgets the choice")
+	}
+	record.Memo = kept.seal(lost.site)
+	lt.Must(next.heedMemo(record, 9))
+	noLedger, cancel := context.WithCancel(t.Context())
+	cancel()
+	for panel, want := range chosen {
+		if first, err := next.site.KeepsFirstPixels(noLedger, panel, spec); err != nil || first != want {
+			t.Errorf("on %s it chooses %t, with the error %v", panel, first, err)
 		}
 	}
 }

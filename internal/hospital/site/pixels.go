@@ -36,23 +36,47 @@ func (s *Site) KeepsFirstPixels(ctx context.Context, panel string, spec *wire.Ch
 	})
 }
 
-// decideOnce returns the answer that a file has, or else a new one. That is on disk before anybody acts on it.
-func decideOnce(path string, decide func() (bool, error)) (bool, error) {
+// KeptPixels returns the answer that the data folder has for a panel, if it has one.
+func (s *Site) KeptPixels(panel string) (first, isKept bool) {
+	first, isKept, _ = readAnswer(filepath.Join(s.Data, pixelsFolder, panel)) // KeepsFirstPixels says what is wrong
+	return first, isKept
+}
+
+// KeepPixels gives the data folder an earlier one's answer, in place of any of its own.
+func (s *Site) KeepPixels(panel string, first bool) error {
+	if kept, isKept := s.KeptPixels(panel); isKept && kept == first {
+		return nil
+	}
+	return writeAnswer(filepath.Join(s.Data, pixelsFolder, panel), first)
+}
+
+// readAnswer takes a damaged file for none.
+func readAnswer(path string) (answer, isKept bool, _ error) {
 	kept, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+		return false, false, err
 	}
-	if answer, err := strconv.ParseBool(string(kept)); err == nil {
-		return answer, nil
+	answer, err = strconv.ParseBool(string(kept))
+	return answer, err == nil, nil
+}
+
+func writeAnswer(path string, answer bool) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, fmt.Append(nil, answer), 0o600)
+}
+
+// decideOnce returns the answer that a file has, or else a new one. That is on disk before anybody acts on it.
+func decideOnce(path string, decide func() (bool, error)) (bool, error) {
+	if answer, isKept, err := readAnswer(path); isKept || err != nil {
+		return answer, err
 	}
 	answer, err := decide()
-	if err == nil {
-		err = durable.MkdirAll(filepath.Dir(path), 0o700)
-	}
 	if err != nil {
 		return false, err
 	}
-	return answer, durable.WriteFile(path, fmt.Append(nil, answer), 0o600)
+	return answer, writeAnswer(path, answer)
 }
 
 // mayHaveServedVersion1 reports whether a tally on the panel that began under version 1 of the rules is pending, or is among some published ones.

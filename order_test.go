@@ -1,8 +1,10 @@
 package tallyboard
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,11 +12,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
 )
 
-// survivalModel gives a multiple of the first feature. Events come sooner as that feature rises.
-func survivalModel(weight float32) Entry {
+// python has onnxruntime. Its path is found before the tests move to a consortium's folder.
+var python = must(filepath.Abs(".cache/venv/bin/python"))
+
+// survivalModel passes a multiple of the first feature through an operator. Events come sooner as that feature rises.
+func survivalModel(weight float32, operator string) Entry {
 	b := onnx.NewBuilder()
 	sum := b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, 2), b.Constant(onnx.NewTensor([]float32{weight, 0}, 2, 1))})
-	b.Output(sum, onnx.DataType_FLOAT, 1)
+	b.Output(b.Op(operator, []string{sum}), onnx.DataType_FLOAT, 1)
 	e, random := Entry{Model: b.Model().Bytes()}, rand.New(rand.NewPCG(1, 2))
 	for range 200 {
 		e.Risks = append(e.Risks, weight*float32(random.NormFloat64()))
@@ -27,7 +32,7 @@ func TestAReversedSurvivalModelIsRefusedWithNoRuntime(t *testing.T) {
 	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
 	defer team.Close()
 	for _, name := range []string{"survival", "survival-unproved"} {
-		right, reversed := survivalModel(1), survivalModel(-1)
+		right, reversed := survivalModel(1, "Identity"), survivalModel(-1, "Identity")
 		right.Challenge, reversed.Challenge = name, name
 		if _, bins, err := team.prepare(t.Context(), right); err != nil || bins == nil {
 			t.Errorf("%s: the right model got %v", name, err)
@@ -39,6 +44,20 @@ func TestAReversedSurvivalModelIsRefusedWithNoRuntime(t *testing.T) {
 		reversed.Force = true
 		if _, bins, err := team.prepare(t.Context(), reversed); err != nil || bins == nil {
 			t.Errorf("%s: with Force, it got %v", name, err)
+		}
+	}
+}
+
+func TestAReversedModelWithNoIntegerFormIsRefusedByPythonsRuntime(t *testing.T) {
+	t.Setenv(trial.PythonVariable, python)
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	for _, weight := range []float32{1, -1} {
+		e := survivalModel(weight, "Max")
+		e.Challenge, e.Risks = "survival", nil
+		m, bins, err := team.prepare(t.Context(), e)
+		if m.Integer != nil || (bins != nil) != (weight > 0) || strings.Contains(fmt.Sprint(err), "worse than chance") != (weight < 0) {
+			t.Errorf("a weight of %v got %v", weight, err)
 		}
 	}
 }

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import onnx.parser
 import onnxruntime  # type: ignore[import-untyped]
+import pandas as pd
 import pytest
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
@@ -59,6 +60,18 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     score.receipt.write_bytes(forged)
     with pytest.raises(tallyboard.BadReceipt, match="Do not rely on this one"):
         team.verify(score.receipt)
+
+
+def test_a_narrow_group_can_be_counted_in_bins_that_could_not_be_sent_with_it(two: Consortium) -> None:
+    team, x = two.teams[0], two.records.drop(columns="label")
+    model = LogisticRegression(max_iter=1000).fit(x, two.sample.label)
+    bins = team.check(model).raw["trial"]["bins"]
+    risks = model.predict_proba(x)[:, 0]
+    group = pd.concat([two.sample[risks < np.quantile(risks, 0.03)]] * 5)
+    with pytest.warns(tallyboard.TallyboardWarning, match="bins that were given"):
+        assert team.check(model, sample=group, bins=bins).metrics
+    with pytest.raises(tallyboard.BadModel, match="bins that were given"):
+        team.submit(model, sample=group, bins=bins, progress=None)
 
 
 def test_a_published_score_needs_no_patience(two: Consortium) -> None:

@@ -83,6 +83,9 @@ The model does not leave this machine, and no quota is used.`,
 		if errors.Is(err, trial.ErrNoSample) {
 			err = fmt.Errorf("%w. Give --sample, with records like the hospitals'", err)
 		}
+		if report.Trial != nil && report.Trial.Result != nil && options.sample != "" && options.bins != "" {
+			report.Trial.excuseMisfit()
+		}
 		if report.Trial != nil && report.Trial.Result != nil && report.Trial.FarOff != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model passed admission, but %v", report.Trial.FarOff)
 		}
@@ -99,6 +102,13 @@ The model does not leave this machine, and no quota is used.`,
 		return a.Print(report, report.write)
 	}
 	return cmd
+}
+
+// excuseMisfit is for a team that counts records of its choice in a score's bins. The figures that it is shown are true of those.
+func (t *trialReport) excuseMisfit() {
+	if misfit, ok := t.FarOff.(trial.Misfit); ok {
+		t.FarOff, t.Warnings = nil, append(t.Warnings, fmt.Sprintf("with this sample the model would not be sent, because %v.", misfit))
+	}
 }
 
 // warnOfDoubt is for commands that send nothing, and may have no ledger to ask.

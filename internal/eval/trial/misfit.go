@@ -18,6 +18,9 @@ const (
 	mostShifted = 0.02
 )
 
+// A Misfit is a mistake in the bins alone. A sample that is unlike the hospitals' records, such as one subgroup, can show one where there is none.
+type Misfit struct{ error }
+
 // misfit says if the bins that come of a team's own "bins" or "risks" would lose much more of some answers than bins that were fitted to those.
 // rows are the records' truths in every table, or nil.
 func misfit(layout counts.Layout, isNoisy bool, rows []int, a answers, source string) error {
@@ -41,7 +44,7 @@ func misfit(layout counts.Layout, isNoisy bool, rows []int, a answers, source st
 		default:
 			continue
 		}
-		return fmt.Errorf("the %s that were given do not fit its output for %s: on the sample, %s. They may be another model's; give none, and bins are fitted to this one", source, table.Name(), flaw)
+		return Misfit{fmt.Errorf("the %s that were given do not fit its output for %s: on the sample, %s. They may be another model's; give none, and bins are fitted to this one", source, table.Name(), flaw)}
 	}
 	return nil
 }

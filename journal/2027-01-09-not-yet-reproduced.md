@@ -9,21 +9,19 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K12 | A team's integer model is decoded beside the labels, and the hospital believes the child that admits a model. No attack is known. | 44, 46 |
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |
-| X31 | Wrong clocks cost time, and stretch an expiry. | 45, 121 |
 | | **Waits** | |
 | K15 | What is left of it: more than f disks that are lost within about one block stop the ledger until operators sign. The benchmark's checker allows one second for that block, so a drawn run can still fail where blocks are slower. | 7, 19 |
 | F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
 | F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
 | F494 | Seen, now that the outside check allows nothing for overload: a queue that is full when the last fault ends can take over 60 s to empty. On three busy cores, 115 of 288 scores of *burst* were later, and 14 of 2,060 of *backlog*. All were published. | 20 |
 | S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
-| S16 | A few teams' large circuits can hold others up. | 39, 101 |
 | S903, K30 | Uploads of large models can outlast their limits. | 7, 141 |
 | M3 | What is left of it: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB. | 14, 318 |
 | P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
-| K24 | A member can pass `memory_mib`, and an organiser's made-up teams can fill disks. | 39, 283 |
+| K24 | What is left of it: made-up teams in several challenges together may take a member past `memory_mib`. | 39, 283 |
 | R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |
-| L171 | Floods from a few addresses can starve others. | 39, 143 |
+| R22 | Two teams may use up their challenge's rate of frames, and two addresses that of all strangers. | 39, 143 |
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |

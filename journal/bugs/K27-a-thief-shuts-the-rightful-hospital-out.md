@@ -11,8 +11,9 @@ A real client left a request with four real inboxes, and two of those were then 
 Each member binds a code to the first key that it sees, and a client believes f+1 refusals.
 
 ## Why no fix is possible
-In the test two members hold each key's request, and admission takes more. Both keys have the whole code, and nothing else about either is known. The same state arises if the thief came first, so whatever lets the rightful key through would let that thief through.
+In the test two members hold each key's request, which is f+1 and so enough to admit either. The rightful hospital must therefore be warned. Both keys have the whole code, and nothing else about either is known. The same state arises if the thief came first, so whatever lets the rightful key through would let that thief through.
 Either way some member's code would serve a second key, which promise 523 rules out. The inviter cannot break the tie, since it may be one of those that lacked the request. The refusal says to ask for a new code.
+A client that asked all members before it left anything would pass the test, but a thief need not use that client.
 
 ## Tests
 Marked as expected to fail: `client.TestAThiefThatComesSecondDoesNotShutTheRightfulHospitalOut`.

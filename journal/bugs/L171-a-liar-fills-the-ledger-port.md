@@ -1,6 +1,6 @@
 # L171: one member's silent connections kept all the others from linking
 
-**Status:** fixed in pass 3
+**Status:** open. A liar that reaches a member's ledger port from the same address as honest members can keep those from linking.
 
 **Found by:** a hostile reading of consensus.
 
@@ -48,3 +48,10 @@ A hundred members on one machine were not run, since 127.0.0.1 is not counted.
 
 By reading, the list of arrivals is bounded, no lock is held over a wait, and nothing outlives a node. A node's own dial is counted after all if it takes over 250 ms to connect, which matters only when that address or the port has no places left.
 Both tests passed eight times of eight with the race detector on two busy cores, and the whole package passed with it once. Handshakes that stall in their second half were only read: they end within the 7 s.
+
+## Many addresses
+A liar with enough addresses, such as one IPv6 prefix, took all 512 places, and every peer was then turned away. A node now keeps places for the hosts at which it dials its peers, up to half of them.
+A peer that calls from another address than its own still competes with the rest, so the firewall is still needed. `consensus.TestALiarWithManyAddressesLeavesPlacesForThePeers` was seen to fail without that. It tests the rule, and opens no connection.
+
+## What is still open
+Before the handshake, nothing but its address tells a caller from another. `consensus.TestALiarBehindAnHonestMembersAddressLeavesItAPlace` shows that, and is marked as expected to fail.

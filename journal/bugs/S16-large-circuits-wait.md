@@ -1,6 +1,6 @@
 # S16: one team's large circuits more than double an honest wait
 
-**Status:** fixed, where a hospital has memory for two large circuits, as by default on a machine of 4 GiB. With memory for one, a large circuit waits for the one under way.
+**Status:** open. With memory for only one large circuit, a hospital makes an honest one wait for the one under way. With memory for two, as by default on a machine of 4 GiB, it is fixed.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -57,3 +57,7 @@ The [deadline for a report](../2027-01-08-deadlines.md) does not mend it. The ta
 ## Attempts to break the fix
 In simulated time, with proofs that took twice their estimate, going first stalled a hospital with one core: [S66](S66-going-first-stalls-a-busy-core.md), which is fixed.
 The first test was held against its earlier text, and has the same proofs, times and limit.
+
+## What is still open
+In simulated time, behind one team's proofs of 20 s, a proof of 5 s was done after 20 s with room for one circuit, and within 10 s with room for two. The section on what failed shows why no order of work mends that.
+`worker.TestOneTeamsLargeCircuitsAtMostDoubleAWaitWithTheLeastMemory` shows it, and is marked as expected to fail. The wait at a member, while a hostile circuit is compiled, was not tried.

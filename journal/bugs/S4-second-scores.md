@@ -43,3 +43,5 @@ A hospital that withheld eight second scores of one team's unproved models did n
 The status of such a second score now says who can end its wait: the hospital's operator, or the members by revoking it.
 No rule can do so for an unproved model. The ledger sees the same entries whether the hospital lies, or the team built a model that fails there. To rank that team with the others, every team would have to move to a cohort without the hospital.
 In the second case that leaves a healthy hospital out at one team's wish, against promises 14 and 102. Proved models are not covered by this argument, and no fix was tried for them.
+
+In the marked test the hospital has already reported on that model's first score, so its claim could be refused. That was not built: a team can make a model that finishes there only now and then, and would have a healthy hospital stalled.

@@ -45,3 +45,5 @@ Its status now gives the command with which the members end that wait (`overrun.
 
 A trial let K claims lapse too, a hundred stall times after K others had reported. The marked test passed. But a team could then choose how a cell is split for good, and keep the ledger running with each such model:
 `TestAModelThatKHospitalsHaveNotFinishedSplitsNoCell` and two more tests forbid that, so it was undone. The other end, to drop the submission by a timer, would lose the score of a model that is only slow.
+
+Letting them lapse only after days, or only as often as a miss may split a cell, was thought through and not built. The first still lets four hospitals and a team put a fifth of their choice in a cell with them, and so read its results. The second allows no split under 3K hospitals, which is where a score has no other cohort.

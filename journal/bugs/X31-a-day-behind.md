@@ -1,6 +1,6 @@
 # X31: one clock on an earlier day stops all submissions while f members are away
 
-**Status:** fixed in pass 2
+**Status:** open. While the ledger's time waits for a slow clock, a liar can have a request count up to a minute after its expiry.
 
 **Found by:** the outside check.
 
@@ -39,3 +39,10 @@ Both changed tests were read against their earlier text. One is stricter, and th
 
 The second form now has one: `e2e.TestASubmissionThatCameBeforeASlowClockWasHeardIsSaved` hides the slow clock until all three members have vouched by their own. It hides no bug. On busy cores the submission was saved 34 s after that clock was heard,
 since a block adds at most 0.5 s to an offer's age. The test was not run without the fix.
+
+## What is still open
+The fault in the title is fixed. The waits under Cost remain, and break no promise, since a fault may cost time.
+
+The minute comes from the fix of [L131](L131-an-expiry-behind-a-slow-clock.md), and breaks promise 281. With the ledger's time an hour late, a member voted for a request that had expired 50 s before, and not for one that had two minutes before.
+With no such grace, a stream of entries that are about to expire could have every honest proposal refused, so it was left.
+`consensus.TestNoMemberVotesForARequestThatHasExpiredBehindASlowClock` shows it, and is marked as expected to fail.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -24,11 +25,12 @@ import (
 // It fails its test if that runs out, or if three circuits are ever in memory.
 type provingHospital struct {
 	*Worker
-	ledger fakeCoordinator
-	t      *testing.T
-	cores  time.Duration
-	spec   *wire.ChallengeSpec
-	busy   time.Duration // other programs make each proof take so many times its estimate
+	ledger       fakeCoordinator
+	t            *testing.T
+	cores        time.Duration
+	spec         *wire.ChallengeSpec
+	busy         time.Duration // other programs make each proof take so many times its estimate
+	circuitBytes int           // unless 0, each proof reserves so much memory
 
 	mu         sync.Mutex
 	owed       []*wire.Tally
@@ -73,6 +75,10 @@ func (h *provingHospital) prove(team string, teamTasks int, takes time.Duration)
 	room := k.queue()
 	defer room.Release()
 	lt.Must(room.Wait(h.t.Context()))
+	if h.circuitBytes > 0 {
+		lt.Must(0, k.reserve(h.t.Context(), h.circuitBytes))
+		defer k.releaseMemory()
+	}
 	h.change(func() {
 		h.proving++
 		if h.proving > 2 {
@@ -116,6 +122,31 @@ func TestOneTeamsLargeCircuitsAtMostDoubleAnothersWait(t *testing.T) {
 			}
 			attack.Wait()
 		})
+	}
+}
+
+// With the least memory_mib, a hospital has room for one large circuit.
+func TestOneTeamsLargeCircuitsAtMostDoubleAWaitWithTheLeastMemory(t *testing.T) {
+	if bugtest.StillOpen(t, "S16") {
+		return
+	}
+	const honest = 5 * time.Second
+	waitWithRoomFor := func(circuits int) (waited time.Duration) {
+		simulateProofs(t, 4, func(h *provingHospital) {
+			h.circuitBytes, h.scheduler.Heavy.Capacity = largeCircuitBytes, circuits*largeCircuitBytes
+			var attack sync.WaitGroup
+			attack.Go(h.spendQuota)
+			time.Sleep(25 * time.Second)
+			waited = h.prove("ada", 0, honest)
+			attack.Wait()
+		})
+		return waited
+	}
+	if waited := waitWithRoomFor(2); waited > 2*honest {
+		bugtest.SetUpFailed(t, fmt.Sprint("with room for two, it took ", waited))
+	}
+	if waited := waitWithRoomFor(1); waited > 2*honest {
+		t.Errorf("a proof of %v was done after %v", honest, waited)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -20,6 +22,8 @@ const (
 	longestHandshake = 2*handshakeTimeout + time.Second
 	// Beyond manyArrivals within that time, an address may have arrivalsEach. That leaves places over if f members take theirs.
 	manyArrivals, arrivalsEach = 64, 3
+	// hostsEach allows for a peer's name to have an address of each kind.
+	hostsEach = 2
 )
 
 // arrivals is safe for concurrent use.
@@ -27,12 +31,40 @@ type arrivals struct {
 	dialled sync.Map // the addresses that this node is dialling; CometBFT asks about those connections too
 
 	mu     sync.Mutex
-	recent []arrival // which were admitted, and may still be in their handshakes
+	recent []arrival           // which were admitted, and may still be in their handshakes
+	hosts  map[p2p.ID][]string // the last few at which each peer was dialled
 }
 
 type arrival struct {
 	host string
 	at   time.Time
+}
+
+// dialling notes that this node dials a peer at an address, until done is called.
+func (a *arrivals) dialling(peer p2p.ID, address string) (done func()) {
+	host, _, _ := net.SplitHostPort(address) // it is that of a TCP connection
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.hosts == nil {
+		a.hosts = map[p2p.ID][]string{}
+	}
+	if hosts := a.hosts[peer]; !slices.Contains(hosts, host) {
+		a.hosts[peer] = append(hosts[max(len(hosts)+1-hostsEach, 0):], host)
+	}
+	a.dialled.Store(address, true)
+	return func() { a.dialled.Delete(address) }
+}
+
+// placesFor returns how many recent arrivals shut a host out. Some are kept for the peers' own hosts, and for their links.
+func (a *arrivals) placesFor(host string) int {
+	kept := 0
+	for _, hosts := range a.hosts {
+		if slices.Contains(hosts, host) {
+			return maxIncoming
+		}
+		kept += len(hosts)*arrivalsEach + 1
+	}
+	return maxIncoming - min(kept, maxIncoming/2)
 }
 
 // admit reports whether a new connection, whose other end has this address, may go on to its handshake.
@@ -51,7 +83,7 @@ func (a *arrivals) admit(address string) bool {
 			same++
 		}
 	}
-	if len(a.recent) >= maxIncoming || (len(a.recent) >= manyArrivals && same >= arrivalsEach) {
+	if len(a.recent) >= a.placesFor(host) || (len(a.recent) >= manyArrivals && same >= arrivalsEach) {
 		return false
 	}
 	a.recent = append(a.recent, arrival{host, time.Now()})

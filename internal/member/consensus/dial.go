@@ -54,8 +54,7 @@ func (n *Node) dial(ctx context.Context, network *p2p.Switch, id p2p.ID, hostAnd
 		if network.IsDialingOrExistingAddress(peer) {
 			return nil // an earlier call is still going through the addresses, or has made the link
 		}
-		n.app.arrivals.dialled.Store(peer.DialString(), true)
-		defer n.app.arrivals.dialled.Delete(peer.DialString())
+		defer n.app.arrivals.dialling(id, peer.DialString())()
 		return network.DialPeerWithAddress(peer)
 	})
 }

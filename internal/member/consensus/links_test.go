@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -121,6 +122,44 @@ func TestLiarsLeavePlacesForEveryOtherMembersConnection(t *testing.T) {
 				}
 			}
 			time.Sleep(longestHandshake + time.Millisecond)
+		}
+	})
+}
+
+// L171. The peers' addresses are known, since this node dials them too.
+func TestALiarWithManyAddressesLeavesPlacesForThePeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a arrivals
+		const peers = 11
+		for id := range peers {
+			a.dialling(p2p.ID(fmt.Sprint(id)), fmt.Sprintf("192.0.2.%d:1", id))()
+		}
+		for host := range 2 * maxIncoming {
+			a.admit(fmt.Sprintf("[2001:db8::%x]:1", host))
+		}
+		for id := range peers * arrivalsEach {
+			if !a.admit(fmt.Sprintf("192.0.2.%d:2", id%peers)) {
+				t.Fatalf("peer %d is turned away", id%peers)
+			}
+		}
+		if len(a.recent)+peers > maxIncoming {
+			t.Errorf("%d connections leave no places for the peers' links", len(a.recent))
+		}
+	})
+}
+
+func TestALiarBehindAnHonestMembersAddressLeavesItAPlace(t *testing.T) {
+	if bugtest.StillOpen(t, "L171") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var a arrivals
+		a.dialling("honest", "192.0.2.1:1")()
+		for port := range 400 {
+			a.admit(fmt.Sprint("192.0.2.1:", 1000+port))
+		}
+		if !a.admit("192.0.2.1:2") {
+			t.Error("the honest member is turned away")
 		}
 	})
 }

@@ -92,7 +92,9 @@ func (s *step) runLeases(sinceLastBlockMs int64) {
 			waited = true
 		}
 		for _, duty := range due {
-			s.run(leaseOfDuty(duty), leaseMs(duty.Panel, s.specOf(duty.Panel))+graceMs(due))
+			if !s.mayQueue(duty, due) {
+				s.run(leaseOfDuty(duty), leaseMs(duty.Panel, s.specOf(duty.Panel))+graceMs(due))
+			}
 		}
 		for _, duty := range awaited {
 			if s.absent(hospital, duty) {
@@ -106,6 +108,20 @@ func (s *step) runLeases(sinceLastBlockMs int64) {
 			progresses.edit(s.View, numberID(number)).OutageMs += sinceLastBlockMs - maxBlockMs
 		}
 	}
+}
+
+// mayQueue reports whether a lease stands still, since its unproved model may be waiting for one on a panel that allows longer runs:
+// a hospital has one place for those. No tally waits so for longer than that panel's stall time, nor behind work that is much newer.
+func (s *step) mayQueue(duty *wire.Duty, due []*wire.Duty) bool {
+	isUnproved := func(t *wire.Tally) bool { return t != nil && t.Proof == nil && t.Job == nil }
+	return s.Since(3) && slices.ContainsFunc(due, func(other *wire.Duty) bool {
+		stallMs := s.specOf(other.Panel).StallMs
+		if stallMs <= leaseMs(duty.Panel, s.specOf(duty.Panel)) {
+			return false
+		}
+		waiting, ahead := s.oldestDue(duty), s.oldestDue(other)
+		return isUnproved(waiting) && isUnproved(ahead) && s.ageMs(waiting) < int64(stallMs) && s.isProgress(duty, ahead)
+	})
 }
 
 // shortestOutageMs is longer than a slow block, which should not write to every tally.

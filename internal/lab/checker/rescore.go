@@ -80,15 +80,17 @@ func (q *inquiry) checkRescoringEnds() {
 	}
 	var waits []span
 	for _, t := range q.Ledger.submissions() {
-		if p := q.Ledger.Panels[t.Panel]; t.Result != nil && len(t.Seal.GetCohort()) < len(p.Seats) && (second[t.Number] != nil || q.hasBudgetToSpare(p)) {
+		if p := q.Ledger.Panels[t.Panel]; t.Result != nil && len(t.Seal.GetCohort()) < len(p.Seats) && (second[t.Number] != nil || q.hasBudgetFor(t)) {
 			waits = append(waits, span{timeOf(t.Result.At), q.reached(cmp.Or(second[t.Number].GetDropped(), second[t.Number].GetResult().GetAt()))})
 		}
 	}
 	q.findStandstill(RescoredSoon, "scores were ranked apart, and none was scored again", waits, []span{{idle, q.End}}, standstill)
 }
 
-// hasBudgetToSpare reports whether a panel could still pay for one more second score of each team that has a score, and for all that teams may ask for.
-func (q *inquiry) hasBudgetToSpare(p *Panel) bool {
+// hasBudgetFor reports whether a submission's panel could still pay for all that teams may ask for, and for one more second score of each team
+// that has a score. One alone will do while its team's best is ranked apart.
+func (q *inquiry) hasBudgetFor(first *wire.Tally) bool {
+	p := q.Ledger.Panels[first.Panel]
 	noise := p.Spec.GetNoise()
 	if noise == nil {
 		return true
@@ -105,5 +107,19 @@ func (q *inquiry) hasBudgetToSpare(p *Panel) bool {
 			needed -= share
 		}
 	}
-	return needed+share*uint64(len(teams)) <= p.ownBudget()
+	return needed+share*uint64(len(teams)) <= p.ownBudget() || (needed+share <= p.ownBudget() && q.hasBestApart(first))
+}
+
+// hasBestApart reports whether the best of a submission's team is surely ranked apart, whichever that is. It is a proved model if the team
+// has one, and never a pair. So no such model may have been scored over everyone, or have had a second score begun.
+func (q *inquiry) hasBestApart(first *wire.Tally) bool {
+	models := slices.DeleteFunc(q.Ledger.scores(), func(t *wire.Tally) bool {
+		submission := new(wire.Submission)
+		err := proto.Unmarshal(t.Submission.GetPayload(), submission)
+		return t.Panel != first.Panel || t.Team != first.Team || (t.Result == nil && !isRescore(t)) || err != nil || submission.Bins.GetPair()
+	})
+	proved := slices.ContainsFunc(models, func(t *wire.Tally) bool { return t.Proof != nil })
+	return len(models) > 0 && !slices.ContainsFunc(models, func(t *wire.Tally) bool {
+		return (t.Proof != nil) == proved && (isRescore(t) || len(t.Seal.Cohort) == len(q.Ledger.Panels[t.Panel].Seats))
+	})
 }

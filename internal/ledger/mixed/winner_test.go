@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -25,6 +26,13 @@ func TestFaultsDoNotChangeTheWinner(t *testing.T) {
 
 func TestFaultsDoNotChangeTheWinnerWhereModelsSuitSomeHospitals(t *testing.T) {
 	playAll(t, kind{exact: true, specialists: true}, 6, nil, misled)
+}
+
+func TestATeamWhoseFinalistIsSetAsideHoldsUpNoOthersRank(t *testing.T) {
+	if bugtest.StillOpen(t, "F495") {
+		return
+	}
+	playAll(t, kind{shared: true, shortlist: true}, 0, []uint64{982609355180})
 }
 
 // meritOver returns a submission's figure over some seats of its panel. No two have the same over one cohort.
@@ -92,22 +100,35 @@ func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
 	return board.New(&wire.ChallengeSpec{Name: spec.Name, Targets: spec.Targets, RankBy: "accuracy", StallMs: spec.StallMs}, scores, false)
 }
 
-// canFollow reports whether a team's best can be scored over a new cohort: the team is not revoked, the members have set aside
-// neither its finalist nor a second score, and none of those was given up since a hospital had used up its coin by lying.
+// canFollow reports whether a team's best can be scored over a new cohort: the team is not revoked, the members have neither called
+// its finalist hostile nor set a second score aside, and none of those was given up since a hospital had used up its coin by lying.
 func (w *world) canFollow(best *wire.Tally) bool {
 	isRevoked := lt.Must(w.view.Party(lt.Must(w.view.TeamNamed(best.Team)).Card.Key)).Revoked
 	return !isRevoked && !slices.ContainsFunc(slices.Concat(w.scoresOn(best.Panel), w.scoresOn(ledger.FinalPanel(ledger.ChallengeOf(best.Panel)))), func(t *wire.Tally) bool {
 		lostItsCoin := t.Rescores != 0 && t.Dropped != nil && w.committedTwice[t.Number]
-		return cmp.Or(t.Rescores, t.Entered) == best.Number && (t.Grounds != wire.Grounds_GROUNDS_UNSPECIFIED || lostItsCoin)
+		isStopped := t.Grounds == wire.Grounds_GROUNDS_HOSTILE || (t.Rescores != 0 && t.Grounds != wire.Grounds_GROUNDS_UNSPECIFIED)
+		return cmp.Or(t.Rescores, t.Entered) == best.Number && (isStopped || lostItsCoin)
 	})
 }
 
-// checkBoards judges each board with exact counts that has nothing left to do. A budget here has at most eight scores to spare.
+// couldScoreAllAgain reports whether a panel has exact counts, or has room left in its budget and its tries for a second score of each team.
+func (w *world) couldScoreAllAgain(panel string, teams int) bool {
+	noise, scores := w.challenge(panel).Spec.Noise, w.scoresOn(panel)
+	if noise == nil {
+		return true
+	}
+	again := slices.DeleteFunc(slices.Clone(scores), func(t *wire.Tally) bool { return t.Rescores == 0 })
+	published := scores[slices.IndexFunc(scores, func(t *wire.Tally) bool { return t.Result != nil })]
+	return len(again) < int(noise.Teams*noise.ScoresPerTeam) && w.canPay(panel, published.Reserved, uint64(teams))
+}
+
+// checkBoards judges each board that has nothing left to do, unless its budget has run short. Merits here have no noise.
 func (w *world) checkBoards() {
 	for _, spec := range w.specs {
 		name := ledger.TestPanel(spec.Name)
 		bests := w.bests(name)
-		if *realFlag || spec.Noise != nil || len(bests) == 0 || slices.ContainsFunc(w.agenda.Collecting, func(n uint64) bool { return w.tally(n).Panel == name }) {
+		if *realFlag || len(bests) == 0 || !w.couldScoreAllAgain(name, len(bests)) ||
+			slices.ContainsFunc(w.agenda.Collecting, func(n uint64) bool { return w.tally(n).Panel == name }) {
 			continue
 		}
 		w.events["boards"]++
@@ -138,6 +159,9 @@ func (w *world) misranked(b *board.Board, bests map[string]*wire.Tally) (wrong *
 	}
 	for _, best := range due {
 		i := slices.IndexFunc(b.Groups[0].Scores, func(r board.Ranked) bool { return r.Team == best.Team })
+		if i < 0 && w.renounced[best.Team] && w.challenge(best.Panel).Closed {
+			continue // the result may date from when it had no key, and a new one does not move that
+		}
 		if (best.Proof != nil || !b.Groups[0].Proved) && (i < 0 || cmp.Or(b.Groups[0].Scores[i].Rescores, b.Groups[0].Scores[i].Tally) != best.Number) {
 			return best
 		}

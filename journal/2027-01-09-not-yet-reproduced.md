@@ -10,7 +10,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
 | | **Figures and answers** | |
 | | **Waits** | |
-| K15 | What is left of it: more than f disks that are lost within about one block stop the ledger until operators sign. The benchmark's checker allows one second for that block, so a drawn run can still fail where blocks are slower. | 7, 19 |
 | F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
 | F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
 | F494 | Seen, now that the outside check allows nothing for overload: a queue that is full when the last fault ends can take over 60 s to empty. On three busy cores, 115 of 288 scores of *burst* were later, and 14 of 2,060 of *backlog*. All were published. | 20 |

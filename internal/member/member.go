@@ -183,6 +183,7 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 	}
 	m.signer.Tell(m.witness)
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, m.offer)
+	m.submitter.Drew = m.ticket.Nonces.Add
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
 	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
 	committed := func(block *wire.Block, verdicts []error) {

@@ -1,6 +1,6 @@
 # K15: a member stays exposed to further lost disks for longer than it must
 
-**Status:** fixed in part. The window is now about one block from a member's start, and no program can close it.
+**Status:** open. More than three of twelve disks that are lost within about one block stop the ledger until operators sign a recovery. Replace one disk at a time.
 
 **Found by:** drawn fault workloads.
 
@@ -18,8 +18,10 @@ A member sends its nonce before anything else, and tells its peers to pass over 
 
 ## What stays
 If more than f disks are lost before a block holds any of their nonces, the ledger stops and says why, as promised. Going on by itself there is what lost scores in [L220](L220-a-survivor-out-of-reach.md).
+A member with no memory of its votes cannot tell that case from one in which it helped to decide a block that only a liar or an absent member holds. [F412](F412-a-snapshot-wastes-the-nonce.md) was the one delay that could still be removed.
 The benchmark's checker counts a disk as back once its member and a quorum are up, so it can still fail such a run on a slow machine.
 
 ## Tests
 `recovery.TestAMemberSendsItsNonceBeforeItHasCaughtUp`, `submitter.TestANonceThatWasSentAheadServesOnce`, `consensus.TestNobodyWaitsForAProposerThatSaysThatItIsSilent`
 and `TestNoPeerIsToldOfACommitBeforeTheFirstBlock`. Both seeds are kept among the fault workloads, and the second was seen to fail before.
+`recovery.TestTheLedgerOutlivesDisksThatAreLostWithinOneBlock` shows what stays, and is marked as expected to fail.

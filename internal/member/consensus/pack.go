@@ -44,6 +44,9 @@ func (p *packer) pack(entries [][]byte) [][]byte {
 	return [][]byte{p.encoder.EncodeAll(wire.Encode(&wire.Block{Entries: entries[:n]}), nil)}
 }
 
+// Pack returns the transactions of a block with a few entries, for tests that make blocks without consensus.
+func Pack(entries [][]byte) [][]byte { return newPacker(1).pack(entries) }
+
 var errBadPack = errors.New("the block is not one pack of entries")
 
 // unpack undoes pack. No honest member votes for a block on which it fails.

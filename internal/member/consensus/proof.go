@@ -72,6 +72,11 @@ func Prove(trust *identity.Trust, generation checkpoint.Generation, decision *wi
 	return p, nil
 }
 
+// Entries returns all that the block orders, even those that the rules refuse.
+func (p *Proof) Entries() ([][]byte, error) {
+	return newPacker(identity.MaxMembers).unpack(p.block.Txs.ToSliceOfBytes())
+}
+
 // Contradicts reports whether a decision, which may be false, is for another block than a database has at that height.
 func Contradicts(db *statedb.DB, decision *wire.Decision) bool {
 	commit, err := decodeCommit(decision.GetCommit())

@@ -56,6 +56,9 @@ func markIntact(dir string, db *statedb.DB, generation []byte) error {
 func (r *Recovery) Intact() bool { return r.intact.Load() }
 
 func (r *Recovery) setIntact(intact bool) {
+	if intact {
+		r.Ticket.Nonces.forget()
+	}
 	r.intact.Store(intact)
 	r.Replica.Abstain(!intact)
 }
@@ -90,21 +93,11 @@ func (r *Recovery) Join(ctx context.Context) error {
 			<-ctx.Done() // as it does once operators have signed a recovery
 			return ctx.Err()
 		}
-		// The number goes out at once. A block that holds it will serve even if more disks are lost while this member catches up.
-		var (
-			height  uint64
-			ordered bool
-		)
-		both, joining := errgroup.WithContext(ctx)
-		both.Go(func() error { return r.awaitHeight(joining, r.decided) })
-		both.Go(func() error {
-			height, ordered = r.OrderNonce(joining)
-			return nil
-		})
-		if err := errors.Join(both.Wait(), ctx.Err()); err != nil {
+		height, err := r.awaitNonce(ctx)
+		if err != nil {
 			return err
 		}
-		if !ordered {
+		if height == 0 {
 			continue
 		}
 		if err := r.joinAbove(height); err != nil {
@@ -112,6 +105,31 @@ func (r *Recovery) Join(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitNonce catches up, and returns the height of a block that holds one of this member's nonces, or 0 if none does after a while.
+// A new one goes out at once. A block that holds it will serve even if more disks are lost while this member catches up.
+func (r *Recovery) awaitNonce(ctx context.Context) (uint64, error) {
+	all, joining := errgroup.WithContext(ctx)
+	seeking, stop := context.WithCancel(joining)
+	defer stop()
+	var earlier, latest uint64
+	all.Go(func() error { return r.awaitHeight(joining, r.decided) })
+	all.Go(func() error {
+		if earlier = r.findNonce(seeking); earlier > 0 {
+			stop()
+		}
+		return nil
+	})
+	all.Go(func() error {
+		defer stop()
+		if height, ordered := r.OrderNonce(seeking); ordered {
+			latest = height
+		}
+		return nil
+	})
+	err := errors.Join(all.Wait(), ctx.Err())
+	return max(earlier, latest), err
 }
 
 func (r *Recovery) joinAbove(height uint64) error {

@@ -17,6 +17,8 @@ const ticketBytes = 16
 //
 // It is never stored, so no copy or snapshot of a disk can bring it back. The zero value is ready, and it is safe for concurrent use.
 type Ticket struct {
+	Nonces Nonces
+
 	mu        sync.Mutex
 	drawn     []byte
 	plan      *wire.RecoveryPlan // the last that the operator has signed, or nil

@@ -38,6 +38,9 @@ type Submitter struct {
 	peers      Peers
 	offer      func(entry []byte) error // to this member's own consensus node
 
+	// Drew, if it is set before any other use, is told of each entry that is only a nonce.
+	Drew func(entry []byte)
+
 	debts *debts
 	nonce atomic.Pointer[Pending] // one that was sent ahead, or nil
 
@@ -68,14 +71,22 @@ func (s *Submitter) Post(entry *wire.Entry) *Pending {
 }
 
 // SendNonceAhead sends the entry that the next [Submitter.OrderNonce] waits for.
-func (s *Submitter) SendNonceAhead() { s.nonce.Store(s.Post(new(wire.Entry))) }
+func (s *Submitter) SendNonceAhead() { s.nonce.Store(s.sendNonce()) }
+
+func (s *Submitter) sendNonce() *Pending {
+	p := s.Post(new(wire.Entry))
+	if s.Drew != nil {
+		s.Drew(p.entry)
+	}
+	return p
+}
 
 // OrderNonce sends an entry with nothing but a fresh nonce, and returns the height of the block that holds it.
 // The rules refuse such an entry, so it leaves nothing in the state.
 func (s *Submitter) OrderNonce(ctx context.Context) (height uint64, ordered bool) {
 	p := s.nonce.Swap(nil)
 	if p == nil {
-		p = s.Post(new(wire.Entry))
+		p = s.sendNonce()
 	}
 	if errors.Is(p.Wait(ctx), errNotOrdered) {
 		return 0, false

@@ -95,3 +95,22 @@ func TestANonceThatWasSentAheadServesOnce(t *testing.T) {
 		}
 	})
 }
+
+// F412
+func TestEveryNonceIsToldOf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := start(t)
+		var carried int
+		s.Drew = func(entry []byte) {
+			if s.Carries(entry) {
+				carried++
+			}
+		}
+		s.SendNonceAhead()
+		s.OrderNonce(t.Context())
+		s.OrderNonce(t.Context())
+		if carried != 2 {
+			t.Errorf("it told of %d of its 2 nonces", carried)
+		}
+	})
+}

@@ -16,8 +16,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Decide makes a database look as if the founding members, whose keys these are, had just decided the block at a checkpoint.
-func Decide(db *statedb.DB, trust *identity.Trust, keys []*identity.Key, at *wire.Checkpoint) error {
+// Decide makes a database look as if the founding members, whose keys these are, had just decided the block at a checkpoint, with any entries.
+func Decide(db *statedb.DB, trust *identity.Trust, keys []*identity.Key, at *wire.Checkpoint, entries ...[]byte) error {
 	doc, err := consensus.Genesis(trust, nil)
 	if err != nil {
 		return err
@@ -27,7 +27,7 @@ func Decide(db *statedb.DB, trust *identity.Trust, keys []*identity.Key, at *wir
 		return err
 	}
 	height, when := int64(at.Height), time.UnixMilli(at.TimeMs).UTC()
-	block := types.MakeBlock(height, nil, new(types.Commit), nil)
+	block := types.MakeBlock(height, types.ToTxs(consensus.Pack(entries)), new(types.Commit), nil)
 	block.Populate(s.Version.Consensus, s.ChainID, when, types.BlockID{}, s.Validators.Hash(), s.NextValidators.Hash(),
 		s.ConsensusParams.Hash(), at.Root, nil, s.Validators.Proposer.Address)
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)

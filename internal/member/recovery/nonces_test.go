@@ -1,0 +1,159 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/consensus/consensustest"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// deciders are peers that give the blocks of consensus, one to a page, and no snapshot.
+type deciders struct {
+	Peers
+	blocks map[uint64]*wire.Decision
+}
+
+type decider struct {
+	wireconnect.RecoveryServiceClient
+	deciders
+}
+
+func (d deciders) Sources(roster *wire.Roster) []mesh.Source {
+	sources := d.Peers.Sources(roster)
+	for i := range sources {
+		sources[i].RecoveryServiceClient = decider{sources[i].RecoveryServiceClient, d}
+	}
+	return sources
+}
+
+func (d decider) GetDecisions(_ context.Context, after *wire.Moment) (*wire.Decisions, error) {
+	if next := d.blocks[after.Height+1]; next != nil {
+		return &wire.Decisions{Decisions: []*wire.Decision{next}}, nil
+	}
+	return new(wire.Decisions), nil
+}
+
+func (decider) GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error) {
+	return nil, errors.New("it gives none")
+}
+
+func (d decider) GetCertifiedSnapshot(ctx context.Context, e *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error) {
+	return d.GetSnapshot(ctx, e)
+}
+
+// decide gives the peers a block, on the votes of the consortium's members.
+func (d deciders) decide(t *testing.T, c *lt.Consortium, height uint64, entries ...[]byte) {
+	var keys []*identity.Key
+	for _, id := range c.Everyone() {
+		keys = append(keys, c.Member(id))
+	}
+	db := lt.Must(statedb.Open(t.TempDir()))
+	defer func() { db.Close(); db.Wait() }()
+	lt.Must(0, consensustest.Decide(db, c.Trust, keys, &wire.Checkpoint{Height: height, TimeMs: c.At.TimeMs, Root: c.At.Root}, entries...))
+	d.blocks[height] = lt.Must(consensus.DecisionAt(db, height))
+}
+
+// joinsAbove returns the height above which a start may vote on a ledger that makes no more blocks, or 0.
+func (s *testStart) joinsAbove(t *testing.T) (height uint64) {
+	s.OrderNonce = func(ctx context.Context) (uint64, bool) {
+		wait.For(ctx, time.Minute)
+		return 0, false
+	}
+	synctest.Test(t, func(t *testing.T) { height = lt.Must(s.awaitNonce(t.Context())) })
+	return height
+}
+
+func newNonce(c *lt.Consortium) []byte { return c.Entry(lt.MemberName(0), new(wire.Entry)) }
+
+// F412. An earlier start sent the nonce, and restored a snapshot from after its block. Then the ledger stopped.
+func TestANonceServesTheLaterStartsOfItsProcess(t *testing.T) {
+	const heldAt = 2
+	for name, test := range map[string]struct {
+		ordered, forged, used bool
+		want                  uint64
+	}{
+		"a block holds it":         {ordered: true, want: heldAt},
+		"no block holds it":        {},
+		"peers forge such a block": {ordered: true, forged: true},
+		"it has served already":    {ordered: true, used: true},
+	} {
+		c := lt.New(4)
+		s, nonce := startIn(t, decided(t, c), t.TempDir()), newNonce(c)
+		peers := deciders{s.peers, map[uint64]*wire.Decision{}}
+		s.Peers = peers
+		s.Ticket.Nonces.Add(nonce)
+		peers.decide(t, c, 1, newNonce(c))
+		peers.decide(t, c, heldAt)
+		votesForAnother := peers.blocks[heldAt].Commit
+		if test.ordered {
+			peers.decide(t, c, heldAt, nonce)
+		}
+		if test.forged {
+			peers.blocks[heldAt].Commit = votesForAnother
+		}
+		if test.used {
+			lt.Must(0, s.joinAbove(heldAt))
+			lt.Must(0, s.provedOld("its disk went back"))
+			s.Ticket.Nonces.Add(newNonce(c))
+		}
+		if height := s.joinsAbove(t); height != test.want {
+			t.Errorf("%s: it joins above %d, and not %d", name, height, test.want)
+		}
+	}
+}
+
+// F412. By the time that a large snapshot has come, no peer keeps that block.
+func TestANonceIsFoundWhileASnapshotIsFetched(t *testing.T) {
+	const ledgerAt, heldAt = 1000, 1000 - nonceLead + 1
+	c := lt.New(4)
+	m, nonce, ticket := decided(t, c), newNonce(c), new(Ticket)
+	peers := deciders{blocks: map[uint64]*wire.Decision{}}
+	peers.decide(t, c, heldAt, nonce)
+	ticket.Nonces.Add(nonce)
+	start := func(t *testing.T) *testStart {
+		s := startIn(t, m, t.TempDir())
+		s.Peers, s.Ticket = deciders{s.peers, peers.blocks}, ticket
+		return s
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ahead := &wire.LastVotes{Height: ledgerAt}
+		lt.Must(0, start(t).hearFrom(ahead, ahead, ahead))
+	})
+	clear(peers.blocks)
+	synctest.Test(t, func(t *testing.T) {
+		minute, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if height := start(t).findNonce(minute); height != heldAt {
+			t.Errorf("the next start has its nonce at %d, and not %d", height, heldAt)
+		}
+	})
+}
+
+// K15. Two of four members lose their disks before a block holds a nonce of either. Both are up again, and so are the two that lost nothing.
+func TestTheLedgerOutlivesDisksThatAreLostWithinOneBlock(t *testing.T) {
+	if bugtest.StillOpen(t, "K15") {
+		return
+	}
+	c := lt.New(4)
+	s, current := startIn(t, decided(t, c), t.TempDir()), &wire.LastVotes{Height: c.At.Height, Current: true}
+	s.Peers = deciders{Peers: s.peers}
+	s.Ticket.Nonces.Add(newNonce(c))
+	lt.Must(0, s.hearFrom(new(wire.LastVotes), current, current))
+	if s.joinsAbove(t) == 0 {
+		t.Error("all four members are up, and no block comes until operators sign a recovery")
+	}
+}

@@ -55,6 +55,8 @@ type finalInfo struct {
 	Published int        `json:"published"`
 	// SetAside counts the finalists that the members set aside, which will never have a score.
 	SetAside int `json:"set_aside"`
+	// Dropped counts those that the rules gave up, since they can no longer have the final's cohort.
+	Dropped int `json:"dropped,omitempty"`
 	// Entered is what the team whose key was given sends, and Chosen whether it said so.
 	Entered uint64 `json:"entered,omitempty"`
 	Chosen  bool   `json:"chosen,omitempty"`
@@ -68,6 +70,7 @@ type finalist struct {
 	Team     string `json:"team"`
 	Tally    uint64 `json:"tally,omitempty"` // from the close
 	SetAside bool   `json:"set_aside,omitempty"`
+	Dropped  bool   `json:"dropped,omitempty"`
 }
 
 func (a *app) finalShow() *cobra.Command {
@@ -128,11 +131,12 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	return info, nil
 }
 
-// readFinalists finds those that were set aside, by the members or by the rules.
+// readFinalists finds those that will never have a score.
 func (f *finalInfo) readFinalists(ctx context.Context, c *cli.Connection, tallies []uint64) error {
 	const atOnce = 32
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(atOnce)
+	stages := make([]ledger.Stage, len(tallies))
 	for i, number := range tallies {
 		f.Finalists[i].Tally = number
 		if f.Published == len(tallies) {
@@ -140,17 +144,29 @@ func (f *finalInfo) readFinalists(ctx context.Context, c *cli.Connection, tallie
 		}
 		reading.Go(func() error {
 			status, err := c.TallyStatus(ctx, number)
-			f.Finalists[i].SetAside = err == nil && status.Err() != nil
+			if err == nil {
+				stages[i] = status.Stage
+			}
 			return err
 		})
 	}
 	err := reading.Wait()
-	for _, finalist := range f.Finalists {
-		if finalist.SetAside {
+	f.takeStages(stages)
+	return err
+}
+
+// takeStages takes the stage of each finalist.
+func (f *finalInfo) takeStages(stages []ledger.Stage) {
+	for i, stage := range stages {
+		switch stage {
+		case ledger.SetAside:
+			f.Finalists[i].SetAside = true
 			f.SetAside++
+		case ledger.Dropped:
+			f.Finalists[i].Dropped = true
+			f.Dropped++
 		}
 	}
-	return err
 }
 
 func (f *finalInfo) stage() string {
@@ -158,6 +174,10 @@ func (f *finalInfo) stage() string {
 	if f.SetAside > 0 {
 		aside = fmt.Sprintf("; %d set aside", f.SetAside)
 	}
+	if f.Dropped > 0 {
+		aside += fmt.Sprintf("; %d dropped", f.Dropped)
+	}
+	left := len(f.Finalists) - f.SetAside - f.Dropped
 	switch {
 	case f.Phase == ledger.Withdrawn:
 		return "there is none, since the challenge was withdrawn"
@@ -169,12 +189,12 @@ func (f *finalInfo) stage() string {
 		return "starts at the close"
 	case len(f.Finalists) == 0:
 		return "no team had submitted by the close"
-	case f.SetAside == len(f.Finalists):
+	case left == 0:
 		return "no finalist is left" + aside
 	case len(f.Cohort) == 0:
 		return "hospitals are scoring the finalists" + aside
 	}
-	return fmt.Sprintf("sealed over %d hospitals; %d of %d scores are published%s", len(f.Cohort), f.Published, len(f.Finalists)-f.SetAside, aside)
+	return fmt.Sprintf("sealed over %d hospitals; %d of %d scores are published%s", len(f.Cohort), f.Published, left, aside)
 }
 
 func (f *finalInfo) write(w io.Writer) {
@@ -197,6 +217,9 @@ func (f *finalInfo) write(w io.Writer) {
 		fmt.Fprintf(w, "%s\tsubmission %d", finalist.Team, finalist.Tally)
 		if finalist.SetAside {
 			fmt.Fprint(w, ", which was set aside")
+		}
+		if finalist.Dropped {
+			fmt.Fprint(w, ", which was dropped")
 		}
 		fmt.Fprintln(w)
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -28,6 +29,7 @@ type leaderboard struct {
 	Baseline  string // the ranking figure of a model that ignores the patient, if there is one
 	NotProved []string
 	Entrants  uint64 // how many scores a final is to have
+	Begun     bool   // a final has its finalists
 	Shortlist uint64 // the most teams in a final whose shortlist has yet to be named
 
 	request *http.Request
@@ -108,6 +110,12 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 		c.Tab, l.Entrants = "final", uint64(len(final.Teams))
 		if len(final.Tallies) == 0 {
 			l.Shortlist = uint64(c.FinalShortlist)
+		} else {
+			pending, err := pendingOf(v.view, final.Tallies)
+			if err != nil {
+				return nil, err
+			}
+			l.Entrants, l.Begun = c.Scores+pending, true
 		}
 	}
 	asked := l.Param("cohort")
@@ -130,6 +138,18 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 		return nil, notFound("No score of this challenge covers that set of hospitals.")
 	}
 	return s.render(v, page{Template: "leaderboard", Title: c.Heading(), Section: "challenges", Live: true, Data: l})
+}
+
+// pendingOf counts the tallies that may yet be published. It reads none of them, since a final can have thousands.
+func pendingOf(v *ledger.View, tallies []uint64) (pending uint64, _ error) {
+	agenda, err := v.Agenda()
+	unfinished := slices.Sorted(slices.Values(slices.Concat(agenda.GetCollecting(), agenda.GetDecrypting())))
+	for _, number := range tallies {
+		if _, found := slices.BinarySearch(unfinished, number); found {
+			pending++
+		}
+	}
+	return pending, err
 }
 
 // fill works out the figures of the scores on the page.

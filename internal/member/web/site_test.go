@@ -241,3 +241,27 @@ func TestCohortsAreRankedApart(t *testing.T) {
 	want("/challenges/flu?cohort="+cohortID([]string{"h0", "h1", "h2", "h3", "h4"}), "1 dee model50 Inference not proved 1.0000")
 	m.says("/submissions/5", http.StatusOK, "50% of the enrolled records", "Left out")
 }
+
+// F411
+func TestAFinalDoesNotWaitForAFinalistThatWillHaveNoScore(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, busyLedger().Clone())
+	m.Save("idle", "flu", "late entry")
+	m.BlockAt(ledgertest.Founded.Add(time.Hour).UnixMilli(), m.NextProposer())
+	finalists := ledgertest.Must(m.View().Final("flu")).Tallies
+	setAside := func(m *member, number uint64) {
+		m.Pass(ledgertest.SetAsideMotion(m.Tally(number).Id, wire.Grounds_GROUNDS_OVERRUN))
+	}
+	setAside(m, finalists[1])
+	m.says("/challenges/flu/final", http.StatusOK, "Hospitals are scoring 1 finalist")
+
+	emptied := newMember(t, m.Clone())
+	setAside(emptied, finalists[0])
+	emptied.says("/challenges/flu/final", http.StatusOK, "No finalist is left")
+
+	m.Collect(finalists[0])
+	m.Publish(finalists[0])
+	if page := m.get("/challenges/flu/final", http.StatusOK); len(page.rows()) != 1 || strings.Contains(page.body, "may still change") {
+		t.Errorf("with nothing pending, the page is:\n%s", page.body)
+	}
+}

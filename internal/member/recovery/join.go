@@ -116,7 +116,8 @@ func (r *Recovery) awaitNonce(ctx context.Context) (uint64, error) {
 	var earlier, latest uint64
 	all.Go(func() error { return r.awaitHeight(joining, r.decided) })
 	all.Go(func() error {
-		if earlier = r.findNonce(seeking); earlier > 0 {
+		earlier = r.findNonce(seeking)
+		if earlier > 0 {
 			stop()
 		}
 		return nil

@@ -106,7 +106,8 @@ func (r *Recovery) searchOn(ctx context.Context, s search) search {
 			if err != nil || proof.Height != s.height+1 {
 				break
 			}
-			if s = r.Ticket.Nonces.read(proof); s.found {
+			s = r.Ticket.Nonces.read(proof)
+			if s.found {
 				return s
 			}
 		}

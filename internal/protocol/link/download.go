@@ -19,6 +19,8 @@ const (
 	longTrial = 9 * time.Second
 	// A download gives a member up that has sent under slowestPull bytes a second for giveUpAfter.
 	slowestPull, giveUpAfter = 8 << 10, 10 * time.Second
+	// No rate is ample at which the rest would take longer than ampleTime, a third of the usual stall time.
+	ampleTime = 20 * time.Second
 	// recallAfter is how long a member may send slowly before those that were away are asked again.
 	recallAfter = 40 * time.Second
 )
@@ -218,7 +220,8 @@ func (d *downloading) judge(ctx context.Context, member *Link, received *atomic.
 				rate = min(rate, float64(received.Load()-beforeLooks)/look.after.Seconds())
 			}
 			d.Line.noteRate(member, look.whole)
-			lags = d.Line.drips(rate) || (d.Line.mayBeWider(rate, d.Faulty) && d.isWorthATrial(look))
+			ample := max(ampleRate, float64(d.Size-d.Held())/ampleTime.Seconds())
+			lags = d.Line.drips(rate, ample) || (d.Line.mayBeWider(rate, ample, d.Faulty) && d.isWorthATrial(look))
 		}
 		if lags && d.hasBetter(member, rate) {
 			d.rates[member] = rate

@@ -127,16 +127,16 @@ func (l *Line) measured() (best float64, members int) {
 	return best, members
 }
 
-// drips reports whether a transfer at this rate has far less than its share of what the line has carried.
-func (l *Line) drips(rate float64) bool {
+// drips reports whether a transfer at this rate is short of an ample one, and has far less than its share of what the line has carried.
+func (l *Line) drips(rate, ample float64) bool {
 	best, _ := l.measured()
-	return rate < ampleRate && rate*dripParts*float64(max(l.pulls.Load(), 1)) < best
+	return rate < ample && rate*dripParts*float64(max(l.pulls.Load(), 1)) < best
 }
 
 // mayBeWider reports whether another member may do much better than this rate. One may, until so many have been measured that one of them is honest.
-func (l *Line) mayBeWider(rate float64, faulty int) bool {
+func (l *Line) mayBeWider(rate, ample float64, faulty int) bool {
 	_, members := l.measured()
-	return rate < ampleRate && members <= faulty
+	return rate < ample && members <= faulty
 }
 
 func (l *Line) noteLag(member *Link) {

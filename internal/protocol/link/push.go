@@ -154,8 +154,8 @@ func (p *Push) mayBeQuicker(t *taker) bool {
 	}
 	isLong := float64(p.Size)/now.rate > trialParts*float64(p.Faulty)*trialTime.Seconds()
 	// Other pushes may be sharing the line, so what it has carried before calls for no more trials than would find an honest member.
-	drips := p.Line.drips(now.rate) && len(p.takers) <= p.Faulty
-	return (drips || p.Line.mayBeWider(now.rate, p.Faulty)) && (isLong || now.rate < slowestPush)
+	drips := p.Line.drips(now.rate, ampleRate) && len(p.takers) <= p.Faulty
+	return (drips || p.Line.mayBeWider(now.rate, ampleRate, p.Faulty)) && (isLong || now.rate < slowestPush)
 }
 
 // takeTurn returns nil if a member that has just answered may not have the turn.

@@ -13,10 +13,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
 | F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
 | F494 | Seen, now that the outside check allows nothing for overload: a queue that is full when the last fault ends can take over 60 s to empty. On three busy cores, 115 of 288 scores of *burst* were later, and 14 of 2,060 of *backlog*. All were published. | 20 |
-| S3, K20 | One slow hospital or worker can add minutes to scores. | 104, 288, 441 |
 | S903, K30 | Uploads of large models can outlast their limits. | 7, 141 |
-| M3 | What is left of it: a liar that sends true bytes slowly can have a hospital left out of a model of over about 240 MiB. | 14, 318 |
-| P250 | A hospital without vector instructions can look stalled. | 14 |
 | | **Limits** | |
 | K24 | What is left of it: made-up teams in several challenges together may take a member past `memory_mib`. | 39, 283 |
 | R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |

@@ -20,7 +20,11 @@ Judging rates more strictly would not do: a liar can send at full speed, and spo
 Each member reads such a model through once more, and sends 32 bytes for each MiB. Without f+1 holders of version 3, only the whole is checked, as before.
 
 ## What remains
-A liar can send true bytes at 4 MiB a second, so 128 MiB can take 32 s. Models of up to 8 MiB are checked only whole.
+Models of up to 8 MiB are checked only whole. See also [F452](F452-liars-only-prepare-the-largest-model.md).
+
+## True bytes, slowly
+4 MiB a second passed for ample at any size, so one liar held a model of 256 MiB for 61 s in simulated time. A rate is now ample only if the rest would take under 20 s. That pull takes 13 s, or 25 with three liars.
+On a line that is itself too narrow for that, a pull of over 80 MiB tries up to f other members, once in ten minutes.
 
 ## Tests
-`link.TestLiarsCannotUseUpAHospitalsTimeToFetchAModel` and `api.TestAMemberGivesTheDigestsOfAModelsChunks`.
+`link.TestLiarsThatSendTrueBytesSlowlyCannotUseUpAHospitalsTime`, seen to fail, `link.TestLiarsCannotUseUpAHospitalsTimeToFetchAModel` and `api.TestAMemberGivesTheDigestsOfAModelsChunks`.

@@ -1,6 +1,6 @@
 # P250: a sampled proof on millions of records can make a slow hospital look stalled
 
-**Status:** fixed in version 2
+**Status:** open. Most was fixed in version 2. A hospital with millions of records, and a processor without AVX2, can be left out of a wide network's score. Give it four cores or more.
 
 **Found by:** a reading of what the files of fixed bugs admit.
 
@@ -34,3 +34,4 @@ These were worked through, and not built.
 ## Attempts to break the fix
 The first fix took running a model for 1/256 of proving it. Timed, that held for forests, but a network of 32-256-256-10 took 3.7 µs a record with AVX2, about three times as much, and wider ones more. So the cost is now stated.
 Without vector instructions that network took 30 µs, six times its stated cost. Such a hospital needs four cores to stay within the allowance, once running the model takes it longer than the stall time.
+`proving.TestTheLedgerWaitsForAWideNetworkOnACoreWithoutVectorInstructions` shows that on the rules, with that factor, and is marked. Three times the allowance would let any large hospital hold such scores three times as long, and was not built.

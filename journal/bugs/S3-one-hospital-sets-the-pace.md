@@ -1,6 +1,6 @@
 # S3: one slow hospital held all scores to one a minute
 
-**Status:** fixed in pass 1
+**Status:** open. Most was fixed in pass 1. One hospital that is always just in time adds up to the `stall` to every score, and more in a queue, until the members revoke it.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -32,3 +32,6 @@ Counting a stall as its block begins let proposers who held a report back count 
 A hostile reading set the same pace with claims of overruns, and a slower one: see [S31](S31-pace-set-by-claims.md).
 A hospital clears its count of stalls with one report in time, so it can cost every other score a whole wait. That is less than it gets by taking 59 s over each, which no rule can forbid, so it is no further bug.
 `AHospitalThatClearsItsStallsCostsLessThanASlowOne` holds it to six tenths of that.
+
+## What is left
+No whole fix is possible beside promise 14: to the ledger, such a hospital is a healthy one with a slow machine. `ledger.TestOneHospitalThatIsAlwaysJustInTimeDelaysNoScoreByAMinute` is marked.

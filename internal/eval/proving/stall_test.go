@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -33,6 +34,18 @@ func TestTheLedgerWaitsForASampledProofOnMillionsOfRecords(t *testing.T) {
 
 // Its weights cost a proof little, and every record that is not sampled a great deal. The hospital has one core.
 func TestTheLedgerWaitsForAWideNetworkOnMillionsOfRecords(t *testing.T) {
+	sitOutAWideNetwork(t, 1.2)
+}
+
+// Without vector instructions, a network was measured at six times its stated cost.
+func TestTheLedgerWaitsForAWideNetworkOnACoreWithoutVectorInstructions(t *testing.T) {
+	if bugtest.StillOpen(t, "P250") {
+		return
+	}
+	sitOutAWideNetwork(t, 6)
+}
+
+func sitOutAWideNetwork(t *testing.T, slowness float64) {
 	const width = 2500
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
@@ -44,7 +57,7 @@ func TestTheLedgerWaitsForAWideNetworkOnMillionsOfRecords(t *testing.T) {
 		intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{sumOf(width)}, width)})
 	wide := must(proving.Admit(spec, m.Bytes(), plain.Bins)).Proved
 	sitOut(t, c, spec, wide.Due, func(s *wire.Sampling) time.Duration {
-		return must(wide.Work(ledger.MaxProvedRecords, s)).Total() * 6 / 5
+		return time.Duration(slowness * float64(must(wide.Work(ledger.MaxProvedRecords, s)).Total()))
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -156,6 +157,22 @@ func TestAnOrdinaryJobIsTakenBackFromAWorkerThatOnlyAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The worker still answers, and its job shows nothing more, as when its sandbox or its disk has hung.
+func TestALongJobIsTakenBackFromAWorkerThatOnlyAnswers(t *testing.T) {
+	if bugtest.StillOpen(t, "K20") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+		defer cancel()
+		l := &lending{Loan: new(worker.Worker).Lend(worker.Job{Coordinator: quietCoordinator{}})}
+		l.isLong.Store(true)
+		if err := l.watch(ctx, new(atomic.Uint64), l.standing()); err != errStuck {
+			t.Errorf("after a day it gave %v", err)
+		}
+	})
 }
 
 type quietCoordinator struct{ worker.Coordinator }

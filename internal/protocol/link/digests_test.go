@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -78,6 +79,55 @@ func TestLiarsCannotUseUpAHospitalsTimeToFetchAModel(t *testing.T) {
 			}
 		})
 	}
+}
+
+// M3. An honest member sends the model in 7 s. The liars are asked first, and send true bytes at just over a rate that might pass for ample.
+func TestLiarsThatSendTrueBytesSlowlyCannotUseUpAHospitalsTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it hashes gigabytes")
+	}
+	blob := bytes.Repeat([]byte("a model."), 32<<20)
+	digests, _ := io.ReadAll(digestsOf(blob).Body)
+	got := make(Buffer, len(blob))
+	for _, c := range []struct{ liars, burst int }{{1, 430 << 10}, {3, 430 << 10}, {3, 1400 << 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			var members []*Link
+			for i := range 12 {
+				member := burster{blob, 4 << 20, 1}
+				if i < c.liars {
+					member.burst = c.burst
+				}
+				members = append(members, &Link{Client: &http.Client{Transport: remembering{member, digests}}, URL: "https://member"})
+			}
+			began := time.Now()
+			err := pullOf(NewLine(), blob, members).Into(t.Context(), got)
+			t.Log(c, time.Since(began))
+			if took := time.Since(began); err != nil || took > 45*time.Second {
+				t.Errorf("%v: got %v after %v", c, err, took)
+			}
+		})
+	}
+}
+
+// Each liar takes all the time in which an honest member may be reading the model through, and sends nothing.
+func TestLiarsThatOnlyPrepareCannotUseUpAHospitalsTimeForTheLargestModel(t *testing.T) {
+	if bugtest.StillOpen(t, "F452") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		members := []*Link{new(Link), new(Link), new(Link), new(Link)}
+		download := Download{Line: NewLine(), Members: func() []*Link { return members }, Faulty: 3, Size: 1 << 30, Preparing: (1 << 30) * time.Second / checkRate, Held: func() int { return 0 }}
+		download.Rest = func(ctx context.Context, member *Link) error {
+			if member != members[3] {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		began := time.Now()
+		if err := download.Run(t.Context()); err != nil || time.Since(began) > 45*time.Second {
+			t.Errorf("got %v after %v, though the honest member takes no time", err, time.Since(began))
+		}
+	})
 }
 
 // remembering is a member that has a blob's digests at hand.

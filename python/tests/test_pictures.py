@@ -208,6 +208,25 @@ def test_masks_are_sent_only_in_a_known_order(
         _program.run(["model", "check", "m.onnx", "--challenge=c.toml", "--sample=set", f"--outputs={stated}"])
 
 
+@pytest.mark.parametrize(
+    ("colours", "clear", "is_read"),
+    [([[255] * 3, RED], 0, True), ([BLUE, RED], 0, True), ([RED, [255] * 3], 1, False), ([[255] * 3, BLACK], 0, False)],
+)
+def test_a_transparent_background_is_black_by_every_way(colours: Any, clear: int, is_read: bool) -> None:
+    challenge(
+        'inputs = [{ name = "x", shape = [3, 4] }]\ntargets = [{ label = "y", mask = { input = "x", axes = 2 } }]',
+        "m (float[1, 3, 4] x) => (bool[1, 3, 4] y) { y = Cast<to = 9>(x) }",
+    )
+    paletted(colours, INDICES % 2).save("set/y.png", transparency=clear)
+    np.save("set/x.npy", INDICES % 2)
+    Path("set/labels.csv").write_text("x,y\nx.npy,y.png\n")
+    answers = [answer("check", "set"), None]
+    with suppress(tallyboard.SetupError):
+        patients.convert("set/labels.csv", "out", ["x"], {"y": "x"})
+        answers[1] = answer("check", "out")
+    assert [each and each["trial"]["metrics"]["dice"] for each in answers] == [1 if is_read else None] * 2
+
+
 def test_a_palette_that_would_invert_a_mask_is_refused() -> None:
     challenge(
         'inputs = [{ name = "x", shape = [3, 4] }]\ntargets = [{ label = "y", mask = { input = "x", axes = 2 } }]',

@@ -26,14 +26,20 @@ class Palette:
     """Whether it has a colour that no pixel has, which fitting would not give it."""
 
 
+def entries_of(image: Any) -> Any:
+    """Returns each index's colour as it shows on black, and then its opacity."""
+    image = image.copy()
+    image.apply_transparency()
+    entries = np.reshape(image.getpalette("RGBA"), (-1, 4))
+    return np.column_stack([entries[:, :3] * entries[:, 3:] // 255, entries[:, 3]])
+
+
 def of(image: Any) -> Palette | None:
     """Returns None if the picture's grey levels are its indices, so that nothing is in doubt."""
     if image.mode != "P":
         return None
-    image = image.copy()
-    image.apply_transparency()
-    entries, used = np.reshape(image.getpalette("RGBA"), (-1, 4)), set(np.unique(image).tolist())
-    shown = dict(enumerate(map(tuple, (entries[:, :3] * entries[:, 3:] // 255).tolist())))
+    entries, used = entries_of(image), set(np.unique(image).tolist())
+    shown = dict(enumerate(map(tuple, entries[:, :3].tolist())))
     if all(shown[i] == (i, i, i) and entries[i, 3] == 255 for i in used):
         return None
     spare = {i for i, colour in shown.items() if colour not in (_BLACK, (255, 255, 255), (i, i, i))} - used

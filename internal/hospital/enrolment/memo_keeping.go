@@ -129,12 +129,19 @@ func (r *registrar) followed(last memo, seen *duties.State, d draft) uint64 {
 func (r *registrar) offerMemo(ctx context.Context, seen *duties.State, d draft, isDue bool) ([]byte, error) {
 	last, err := r.heedMemo(seen.Record, seen.Height)
 	next := r.nextMemo(last, seen.Record, d)
-	if err == nil && next.Retired == last.Retired {
+	// A memo that changes what is retired may still be on its way. Any later sign of life voids it.
+	offeredHeight := r.memory.LastOffered()
+	isOnItsWay := offeredHeight != 0 && seen.Record.HeardHeight <= offeredHeight
+	switch {
+	case err != nil:
+	case next.Retired != last.Retired:
+		err = r.memory.NoteOffered(seen.Height)
+	case !isOnItsWay:
 		err = r.noteRejoined(last, seen)
 	}
 	next.Followed = r.followed(last, seen, d)
 	retired, isNews := r.retirements(seen.Record, d)
-	isNews = isNews || next.Retired != last.Retired || next.Followed != last.Followed || next.HasPixels != last.HasPixels
+	isNews = isNews || (isOnItsWay && offeredHeight <= seen.Height) || next.Retired != last.Retired || next.Followed != last.Followed || next.HasPixels != last.HasPixels
 	if err != nil || (!isDue && !isNews) {
 		return nil, err
 	}

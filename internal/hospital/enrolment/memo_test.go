@@ -190,3 +190,21 @@ func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
 		}
 	}
 }
+
+// F453. The memo of the report = false reaches the ledger only after the node has read report = true.
+func TestAMemoThatIsStillOnItsWayVoidsNoReportTrue(t *testing.T) {
+	k, record := running(t, "", "report = true")
+	r, leaving := k.registrar, draft{leaves: map[string]bool{"sepsis": true}}
+	noLedger, cancel := context.WithCancel(t.Context())
+	cancel()
+	lt.Must(0, r.memory.Retire("sepsis"))
+	late, _ := r.offerMemo(noLedger, &duties.State{Height: 5, Record: record}, leaving, false)
+	if next, _ := r.offerMemo(noLedger, &duties.State{Height: 5, Record: record}, k.drafted(), false); next == nil {
+		t.Error("no memo follows the one that is on its way")
+	}
+	k.duties.Set(&duties.State{Height: 6, Record: &wire.Hospital{Duties: record.Duties, Memo: late, HeardHeight: 6}})
+	k.ConfirmConsent()
+	if r.memory.IsRetired(k.listed[0], k.listed) {
+		t.Error("the challenge is retired again")
+	}
+}

@@ -206,8 +206,10 @@ func (m *Memory) StaysOut(challenge string, isRevived bool) bool {
 const anyHeight = math.MaxUint64
 
 // undoesUpTo returns the last height at which a retirement on the ledger is known to be older than the settings' report = true, or 0.
-func (m *Memory) undoesUpTo(challenge string) uint64 {
-	text, _ := os.ReadFile(filepath.Join(m.site.Data, undoneFolder, challenge))
+func (m *Memory) undoesUpTo(challenge string) uint64 { return m.readHeight(undoneFolder, challenge) }
+
+func (m *Memory) readHeight(names ...string) uint64 {
+	text, _ := os.ReadFile(filepath.Join(m.site.Data, filepath.Join(names...)))
 	height, _ := strconv.ParseUint(string(text), 10, 64)
 	return height
 }
@@ -233,6 +235,17 @@ func (m *Memory) NoteRejoined(challenge string, height uint64) error {
 	}
 	return m.noteUndoesUpTo(challenge, height)
 }
+
+// offeredFile has the height as of which a memo that changes what is retired was last offered, by the node or by a command.
+const offeredFile = "memo-offered"
+
+// NoteOffered must return before such a memo leaves.
+func (m *Memory) NoteOffered(height uint64) error {
+	return m.write(fmt.Append(nil, height), offeredFile)
+}
+
+// LastOffered returns that height, or 0.
+func (m *Memory) LastOffered() uint64 { return m.readHeight(offeredFile) }
 
 // Retire keeps a challenge retired at later starts, whatever the settings or the ledger then say.
 func (m *Memory) Retire(challenge string) error { return m.note(nil, retiredFolder, challenge) }

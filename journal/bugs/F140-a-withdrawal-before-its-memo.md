@@ -21,4 +21,5 @@ Where patients can withdraw, a report leaves no sooner than a block after its ta
 
 ## Tests
 `coordinator.TestNoReportIsSignedBeforeTheLedgerHasItsTasksMemo` and `e2e.TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt`.
+Both passed if a task never waited for its memo. `coordinator.TestATaskAsksForAMemoAsItBeginsWherePatientsCanWithdraw` was seen to fail then.
 `enrolment.TestAWithdrawalOutlastsAMachineThatIsLostAtOnce` is expected to fail.

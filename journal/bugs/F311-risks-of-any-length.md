@@ -18,3 +18,4 @@ A Go program cannot run an unproved model, so there only the length and the valu
 
 ## Tests
 `tallyboard.TestRisksThatCannotBeTheModelsAreRefused`. It has not been run without the fix.
+`trial.TestGivenRisksAreStoppedUnlessTheyAreLikeTheModels` was seen to fail without the trial's call of `CheckSpread`.

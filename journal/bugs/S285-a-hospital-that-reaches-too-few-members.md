@@ -45,4 +45,5 @@ By reading, two cases still cost up to the stall time. One of exactly nine membe
 A hospital that reached a bare quorum, of which one gave no good share, did not count as stuck. It now does after two rounds of asking, if more than f members have given shares and it lacks no more than it has members out of reach.
 By its timers, that costs a score about 12 s in place of the stall time. One round would be quicker, but with f members down, a member that is only busy could then have hospitals left out.
 
-It was not run on real nodes. `coordinator.TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck` now says how many shares came, since a hospital that has none may only be waiting for a slow ledger.
+It was not run on real nodes. `coordinator.TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck` has a hospital ask three members over real links, of which one withholds its share. It was seen to fail if `TossCoin` does not note the lack, which an earlier form of it missed.
+Its first form had no share come at all. With at most f liars that means a slow ledger, which `TestNoShareCountsAsWithheldBeforeAnHonestMemberHasGivenOne` holds apart.

@@ -23,6 +23,8 @@ const (
 	ampleTime = 20 * time.Second
 	// recallAfter is how long a member may send slowly before those that were away are asked again.
 	recallAfter = 40 * time.Second
+	// It may send for recallParts times as long as the last asking lost, if that is longer.
+	recallParts = 20
 )
 
 var (
@@ -70,11 +72,14 @@ type downloading struct {
 	// recall is recallAfter, and doubles each time once a blob is spoilt, since a turn may then lose all that has come.
 	recall   time.Duration
 	isSpoilt bool
+	// recalled has those that are being asked again, and inVain is how long the turns since then took that brought nothing.
+	recalled map[*Link]bool
+	inVain   time.Duration
 }
 
 // Run returns once Rest has succeeded. It fails once no member has the bytes, or none is fast enough.
 func (download Download) Run(ctx context.Context) error {
-	d := &downloading{Download: download, patience: firstPatience, recall: recallAfter, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}}
+	d := &downloading{Download: download, patience: firstPatience, recall: recallAfter, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}, recalled: map[*Link]bool{}}
 	d.wantsWhole = classOf(d.Size) == largeClass
 	if d.Wary {
 		d.limit = limit{bytes: shortestLimit, isProbe: true}
@@ -92,8 +97,14 @@ func (download Download) Run(ctx context.Context) error {
 			wait.For(ctx, time.Second)
 			continue
 		}
-		member := members[0]
+		member, began, before := members[0], time.Now(), d.Held()
 		err := d.from(ctx, member)
+		isStillAway := d.recalled[member] && d.Held() == before
+		if isStillAway {
+			d.inVain += time.Since(began)
+		} else {
+			delete(d.recalled, member)
+		}
 		if d.Held() > furthest {
 			furthest, progressed = d.Held()+wire.PulledModelBytes, time.Now()
 		}
@@ -106,7 +117,9 @@ func (download Download) Run(ctx context.Context) error {
 			d.lags[member]++
 		case errors.Is(err, errLags):
 			d.lags[member]++
-			d.patience += d.patience / 4
+			if !isStillAway { // which says nothing about the line
+				d.patience += d.patience / 4
+			}
 			d.Line.noteLag(member)
 		default:
 			d.failed[member] = err
@@ -152,7 +165,7 @@ func (d *downloading) recallAbsent(sending *Link) (recalled bool) {
 		if m != sending && (stoodStill || d.failed[m] != nil) && Denials(d.failed[m]) == 0 {
 			delete(d.failed, m)
 			delete(d.lags, m)
-			recalled = true
+			d.recalled[m], d.inVain, recalled = true, 0, true
 		}
 	}
 	if recalled && d.isSpoilt {
@@ -227,7 +240,7 @@ func (d *downloading) judge(ctx context.Context, member *Link, received *atomic.
 			d.rates[member] = rate
 			return errLags
 		}
-		if mean := float64(received.Load()-beforeLooks) / look.after.Seconds(); look.after >= d.recall && float64(d.Size-d.Held()) > mean*d.recall.Seconds() {
+		if mean := float64(received.Load()-beforeLooks) / look.after.Seconds(); look.after >= max(d.recall, recallParts*d.inVain) && float64(d.Size-d.Held()) > mean*d.recall.Seconds() {
 			recalled := d.recallAbsent(member)
 			if recalled {
 				d.rates[member] = mean

@@ -252,3 +252,29 @@ func TestAPullLeavesALiarOnceAnHonestHolderIsBack(t *testing.T) {
 		})
 	}
 }
+
+// F520. The line is narrow, and f members hang throughout.
+func TestAskingSilentMembersAgainCostsASlowPullLittle(t *testing.T) {
+	blob := bytes.Repeat([]byte("model"), 4<<20)
+	took := func(silent int) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			var members []*Link
+			hung, began := returner{at: time.Now().Add(24 * time.Hour), hangs: true}, time.Now()
+			for _, s := range append(slices.Repeat([]http.RoundTripper{hung}, silent), sender{blob, 16 << 10}) {
+				members = append(members, &Link{Client: &http.Client{Transport: s}, URL: "https://member"})
+			}
+			if err := pullOf(NewLine(), blob, members).Into(t.Context(), make(Buffer, len(blob))); err != nil {
+				t.Errorf("beside %d silent members: %v", silent, err)
+			}
+			took = time.Since(began)
+			time.Sleep(2 * time.Second) // for the senders to end
+		})
+		return took
+	}
+	alone := took(0)
+	for _, silent := range []int{3, 10} {
+		if beside := took(silent); beside > alone*115/100 {
+			t.Errorf("it takes %v alone, and %v beside %d silent members", alone, beside, silent)
+		}
+	}
+}

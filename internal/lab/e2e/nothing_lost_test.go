@@ -90,6 +90,17 @@ func TestWitnessesRefuseAFalseWordThatNothingWasLost(t *testing.T) {
 	})
 }
 
+// F521
+func TestTheBenchmarksOperatorsSignAPlanThatGivesBlocksUp(t *testing.T) {
+	c := loseScoreUnseen(t)
+	c.recoverFromBackups(func() {
+		c.awaitPlan(c.Members[0])
+		if status, err := c.Members[0].SignUsualRecovery(c.ctx); err != nil || status.Plan.NothingLost || len(status.Signers) != 1 {
+			t.Errorf("signing gives %v and %v", status, err)
+		}
+	})
+}
+
 // K3
 func TestAFalseWordThatNothingWasLostSumsNothingTwice(t *testing.T) {
 	if bugtest.StillOpen(t, "K3") {

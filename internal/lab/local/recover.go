@@ -82,6 +82,19 @@ func (n *Node) SignRecovery(ctx context.Context, terms *wire.RecoverRequest) (*w
 	return member.Recover(ctx, cfg, &wire.RecoverRequest{Without: terms.Without, NothingLost: terms.NothingLost, Sign: identity.Fingerprint(checkpoint.PlanID(status.Plan))})
 }
 
+// SignUsualRecovery signs a plan that leaves nobody out. It says that nothing was lost, unless a member knows of a later block.
+func (n *Node) SignUsualRecovery(ctx context.Context) (*wire.RecoveryStatus, error) {
+	cfg, err := member.ReadConfig(n.Config())
+	if err != nil {
+		return nil, err
+	}
+	status, err := member.Recover(ctx, cfg, new(wire.RecoverRequest))
+	if err != nil {
+		return nil, err
+	}
+	return n.SignRecovery(ctx, &wire.RecoverRequest{NothingLost: status.Decided == status.Plan.Base.Height})
+}
+
 // wholeCopyFile is in a copy of a whole consortium from before its hospitals are adopted until its ledger runs. Nothing else shows that it is one then.
 const wholeCopyFile = "whole-copy"
 

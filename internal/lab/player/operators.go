@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // operatorPatience is how long an operator waits for a member, which may be paused.
@@ -47,8 +46,8 @@ func (p *player) attend(ctx context.Context, n *node) {
 	if health != http.StatusServiceUnavailable || len(lost) <= identity.Faulty(p.Plan.FewestMembers()) {
 		return
 	}
-	if status, err := n.SignRecovery(ctx, &wire.RecoverRequest{NothingLost: true}); err == nil {
-		p.Say("the operator of %s signs a recovery at height %d", n.Name, status.Plan.Base.Height)
+	if status, err := n.SignUsualRecovery(ctx); err == nil {
+		p.Say("the operator of %s signs a recovery at height %d of %d", n.Name, status.Plan.Base.Height, status.Decided)
 	}
 }
 

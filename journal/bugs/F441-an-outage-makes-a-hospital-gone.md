@@ -22,4 +22,5 @@ About twenty blocks for an absence on a quiet ledger. An outage still counts for
 
 ## Tests
 `ledger.TestAnOutageOfTheLedgerMakesNoHospitalGone` and `TestAHospitalIsGoneInTimeOnAQuietLedger` were seen to fail without the fix.
+`e2e.TestAHospitalIsGoneOnALedgerThatIsOtherwiseAtRest` has real members wake the ledger, and was run only with the fix.
 Other tests let an absence last by one jump of the time, which is now an outage. They make the blocks that members would ask for, and check what they did.

@@ -204,3 +204,16 @@ func TestLatecomersJoinFiveAtATime(t *testing.T) {
 	c.scoreOver(5, early)
 	c.audit()
 }
+
+// F441. Nothing is sent after the score, so the members must wake the ledger themselves.
+func TestAHospitalIsGoneOnALedgerThatIsOtherwiseAtRest(t *testing.T) {
+	k := newTask("sepsis", 10)
+	k.file.Silence, k.file.Stall = "4s", "4s"
+	c := start(t, setup{tasks: []*task{k}})
+	c.Hospitals[3].Kill()
+	c.submit(k.linear(1))
+	c.await(func() error {
+		_, panel, err := c.Client.Challenge(c.ctx, k.file.Name)
+		return errors.Join(err, atLeast(1, len(panel.GetGone()), "hospitals are gone"))
+	})
+}

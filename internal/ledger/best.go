@@ -187,7 +187,7 @@ func (s *step) reviewDropout(t *wire.Tally) {
 	if bestOver(cohortBests.get(s.View, pairID(t.Panel, t.Team)), standing.Cohort) != nil || slices.ContainsFunc(scores, isOverIt) {
 		return
 	}
-	if isRevoked || slices.ContainsFunc(scores, wasSetAside) {
+	if isRevoked || slices.ContainsFunc(scores, wasSetAside) || s.isBarred(scores[0]) {
 		standing.Dropouts = append(standing.Dropouts, &wire.Dropout{Team: t.Team, Proved: best.Proved})
 	}
 }

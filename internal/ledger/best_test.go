@@ -360,3 +360,21 @@ func TestProbesThatNeverEndHoldUpNoOtherSecondScore(t *testing.T) {
 		t.Errorf("a score over %v has no wider one", s.Tally(narrow).Seal.Cohort)
 	}
 }
+
+// F495. Ada's only score lacks the last hospital, which stays away after the close.
+func TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile(t *testing.T) {
+	s := newStage(10, func(spec *wire.ChallengeSpec) { closesInAnHour(spec); spec.FinalPatienceMs = spec.StallMs })
+	bobs := s.save("bob")
+	s.serve(nil, firstSeats(10)...)
+	adas := s.save("ada")
+	s.report(adas, firstSeats(9)...)
+	s.wait(time.Minute, s.sealed(adas))
+	s.PretendToPublish(adas)
+	s.close()
+	s.Pass(lt.SetAsideMotion(ledger.FinalistID(s.Tally(adas).Id), wire.Grounds_GROUNDS_HOSTILE))
+	s.Rest((6 * time.Minute).Milliseconds())
+	s.serve(nil, firstSeats(9)...)
+	if again := s.status(bobs).RescoredAs; again == 0 || !s.Tally(again).Seal.GetAfterResult() {
+		t.Errorf("bob's second score, tally %d, is missing or can move the board", again)
+	}
+}

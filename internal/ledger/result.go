@@ -68,7 +68,10 @@ func (s *step) sealsAfterResult(t *wire.Tally) bool {
 
 // reviewBehind notes whether a tally's team waits for a score over the standing cohort that could be its best.
 func (s *step) reviewBehind(t *wire.Tally, standing *wire.StandingCohort, isRevoked bool) {
-	waits := func(number uint64) bool { return s.wants(tallies.must(s.View, numberID(number)), standing.Cohort) }
+	waits := func(number uint64) bool {
+		first := tallies.must(s.View, numberID(number))
+		return s.wants(first, standing.Cohort) && !s.isBarred(first)
+	}
 	if !isRevoked && slices.ContainsFunc(s.followers(t), waits) {
 		add(&standing.Behind, t.Team)
 	} else {

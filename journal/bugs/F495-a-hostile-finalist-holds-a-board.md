@@ -1,6 +1,6 @@
 # F495: a team whose finalist is set aside holds a board on its old cohort
 
-**Status:** open. Another team can then be ranked by a worse model than its best.
+**Status:** fixed
 
 **Found by:** the mixed simulation ([F493](F493-the-simulation-excused-waits.md)), in 1 of 430 fresh worlds.
 
@@ -12,7 +12,10 @@ One team's best model had been sealed late, and had no score in that group.
 Such a model is never scored again. But `reviewDropout` looks only at its first and second scores, so no seal tells the board to do without its team.
 
 ## Fix
-Not yet made. The seed passes if `reviewDropout` also asks `groundsAgainst`. By reading, `reviewBehind` has the same gap.
+`reviewDropout` now asks what the rule for second scores asks. So does `reviewBehind`, which had the same gap, so that such a challenge never had its result.
+
+## Cost
+None.
 
 ## Tests
-Marked as expected to fail: `mixed.TestATeamWhoseFinalistIsSetAsideHoldsUpNoOthersRank`.
+`mixed.TestATeamWhoseFinalistIsSetAsideHoldsUpNoOthersRank` and `ledger.TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile` were seen to fail without the fix.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -29,9 +28,6 @@ func TestFaultsDoNotChangeTheWinnerWhereModelsSuitSomeHospitals(t *testing.T) {
 }
 
 func TestATeamWhoseFinalistIsSetAsideHoldsUpNoOthersRank(t *testing.T) {
-	if bugtest.StillOpen(t, "F495") {
-		return
-	}
 	playAll(t, kind{shared: true, shortlist: true}, 0, []uint64{982609355180})
 }
 

@@ -15,5 +15,15 @@ No interval can both cover here, and cover about 95% of the time on ordinary err
 So on n records and a scale of width W, every interval of a mean squared error would have to reach 2.66·W²/n higher. For an RMSE of 1 on a scale from 0 to 90, that is to 8.5 on 300 records, and to 1.8 on 10,000.
 A comparison pays the like, since it has no squared error and exists to say which model is better. To pay it in every score is a change of that promise.
 
+That was tried, by padding the errors with the largest that the scale allows. MAE and RMSE then covered in the test, and the mean error still missed 16 times in 60. This is the width of RMSE's interval on ordinary errors, which cover already:
+
+| truths, and their scale | 300 records | padded | 10,000 records | padded |
+| --- | --- | --- | --- | --- |
+| stays, 0 to 45 | 1.07 | 4.57 | 0.17 | 0.29 |
+| whole numbers, 100 to 200 | 0.60 | 10.5 | 0.13 | 0.69 |
+| temperatures, 0 to 45 | 0.075 | 5.44 | 0.016 | 0.63 |
+
+It was not kept. A target with a `clip` has no such records, since its intervals go by the whole range of its loss.
+
 ## Tests
 `score.TestOneModelsErrorsCoverIfRareRecordsMakeThem` is marked as expected to fail.

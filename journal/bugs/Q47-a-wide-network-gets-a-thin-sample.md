@@ -10,8 +10,15 @@
 ## Cause
 A proof grows with its records, and must fit in one report. So `SamplingOfSeat` lengthens that hospital's stride.
 
-## Fix
-None has been tried. To refuse such models would keep both promises, and turn away networks that version 2 scores. Otherwise a proof must span several reports.
+## Why it is open
+No figure or bound that such a score states is false. A report's 8 MiB hold 1,900 of that network's records, and these options were worked out from that, and not built:
+
+| option | what it takes |
+| --- | --- |
+| a larger report | about 43 MiB for that hospital's share of the default sample, and 420 MiB in a final. Members' memory, fragments and receipts are all sized by the limit |
+| a proof that spans reports | as many bytes, in 6 and 53 parts, and a new exchange between hospitals and members |
+| denser samples at the other hospitals | nothing is gained, since a liar's chance goes by its own stride |
+| refusing such a model | keeps both promises, but turns away networks that version 2 scores, with true bounds |
 
 ## Tests
 `score.TestAWideNetworkGetsTheWholeSample` is marked.

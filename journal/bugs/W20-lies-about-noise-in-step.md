@@ -33,7 +33,16 @@ With one such liar among five hospitals, 41 of 200 intervals of accuracy missed.
 | four | 109 | no accuracy is shown | 0 |
 
 So an allowance that holds against any liars takes the figures from honest scores, and in a study one liar alone takes six times σ. It was not kept.
-Nor can a reader widen only the scores that need it, since a count with wider noise is also the honest count of other records.
+
+Each interval was then widened only by the noise that the score itself shows. These are the intervals of accuracy that miss, in 1,000 such scores with two subgroups:
+
+| noise judged by | 0 liars | 1 | 2 | 4 |
+| --- | --- | --- | --- | --- |
+| its stated σ, as now | 25 | 205 | 340 | 465 |
+| the table's total, against the public number of records | 18 | 106 | 180 | 214 |
+| each count, against the sum of its subgroups | 18 | 29 | 45 | 37 |
+
+Only the last covers, and most challenges have no subgroups. Without them, a count with wider noise is also the honest count of other records with the same total, so no reader can tell. Neither was kept.
 
 A cure takes a proof that the noise was drawn fairly, such as a sign from the coin for each bit of it. That changes the report and multiplies its ciphertexts of noise, and was not tried.
 

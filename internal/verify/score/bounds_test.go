@@ -134,9 +134,21 @@ func (p *population) attack(t *testing.T, tries int) {
 		}
 		for part := 0; isProved && part < 3; part++ {
 			check(map[bool]string{true: "misreports", false: "withdrawals"}[isLie], part, moved, partsOf(moved)[part].CouldMove)
+			checkTables(t, partsOf(honest)[part], partsOf(moved)[part])
 		}
 		if t.Failed() {
 			return
+		}
+	}
+}
+
+// checkTables holds each table's own figures to its own bounds.
+func checkTables(t *testing.T, honest, moved *Result) {
+	for i, table := range moved.Tables {
+		for name, bound := range table.CouldMove {
+			if truth := honest.Tables[i].Metrics.Named(name); truth != nil && math.Abs(*table.Metrics.Named(name)-*truth) > bound*(1+1e-9) {
+				t.Errorf("%s of %s moved from %g to %g, and its bound is %g", name, table.Name, *truth, *table.Metrics.Named(name), bound)
+			}
 		}
 	}
 }

@@ -213,10 +213,14 @@ func (c coverage) isTooLow() bool {
 // cover scores so many test sets, and returns the coverage of each part's figures.
 func (p *population) cover(t *testing.T, records, sets int) map[string]coverage {
 	var truths [3][2]map[string]float64
+	var ofClasses [3][]map[string]float64
 	for part := range truths {
 		own := slices.DeleteFunc(slices.Clone(p.patients), func(one patient) bool { return part > 0 && one.subgroup != part-1 })
 		for model := range p.layout.Each() {
 			truths[part][model] = trueFigures(p.spec.Targets[0], own, model)
+		}
+		for class := range p.spec.Targets[0].Classes {
+			ofClasses[part] = append(ofClasses[part], trueOfClass(p.spec.Targets[0], own, class))
 		}
 	}
 	all := map[string]coverage{}
@@ -243,6 +247,11 @@ func (p *population) cover(t *testing.T, records, sets int) map[string]coverage 
 			for _, m := range metrics.All {
 				if r.Metrics.Named(m.Name) != nil && !isApart[m.Name] {
 					note(part, m.Name, r.Metrics.Intervals[m.Name], truths[part][0][m.Name])
+				}
+			}
+			for class, figures := range r.Metrics.Classes {
+				for name, ends := range figures.Intervals {
+					note(part, fmt.Sprint(name, " of class ", class), ends, ofClasses[part][class][name])
 				}
 			}
 			for _, name := range []string{"auroc", "accuracy", "brier"} {

@@ -269,6 +269,19 @@ func addTrueAgreement(figures map[string]float64, classes int, patients []patien
 	figures["ppv"], figures["npv"], figures["f1"] = right[1]/said[1], right[0]/said[0], 2*right[1]/(actual[1]+said[1])
 }
 
+// trueOfClass returns the first model's figures of one class against the rest.
+func trueOfClass(t *wire.Target, patients []patient, class int) map[string]float64 {
+	figures, sides := map[string]float64{}, make([]patient, len(patients))
+	for i, p := range patients {
+		sides[i].truth, sides[i].by[0].class = oneIf(int(p.truth) == class), int(oneIf(p.by[0].class == class))
+	}
+	addTrueAgreement(figures, 2, sides)
+	if len(t.Classes) > 2 && t.Bins > 0 {
+		figures["auroc"] = trueOfRisk(t, patients, class)["auroc"]
+	}
+	return figures
+}
+
 func addTrueLoss(figures map[string]float64, t *wire.Target, patients []patient) {
 	switch t.Loss.GetRule() {
 	case wire.Loss_RULE_COST:

@@ -16,7 +16,7 @@ A case fails if a coverage of 93% would miss so often less than once in 10,000 t
 | **the range over an ellipsoid of counts** | it equals the old interval where a figure is straight, and Fieller's for a ratio, and mostly takes a few evaluations |
 
 Each cell's variance is its padded count and its noise. The search follows the slopes on the ellipsoid's surface. No slope points past a corner, so for an operating point it also starts from each edge between bins. It is a search, and proves no extreme.
-The allowance for noise is 1.96 deviations, and grows to 4 as the figure nears any reason to be left out. A range that wide holds whichever draws are shown. A smooth figure is thus still shown on the old terms, and only its interval changes.
+The allowance for noise is 1.96 deviations, and grows to 4 as the figure nears any reason to be left out. A range that wide holds whichever draws are shown, [unless they are hardly any](bugs/F486-a-figure-that-is-hardly-ever-shown.md). A smooth figure is thus still shown on the old terms, and only its interval changes.
 
 ## Results
 `go test ./internal/verify/score -run EveryIntervalThat -v -sets 200`, with `-figures 2` for the first of each pair:

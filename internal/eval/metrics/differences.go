@@ -59,20 +59,37 @@ func pairedShares(agreement []int64, noise float64) *paired {
 		first: (first + both) / records, second: (second + both) / records, centre: centre,
 		sampling: root((disagreeing - square(centre)) / padded), noise: math.Sqrt(noise*(2+float64(4*square(centre)))) / records,
 	}
-	ofShare := func(share float64) float64 { return math.Sqrt(2*noise*(square(share)+square(1-share))) / records }
-	p.addEach(1, records, math.Sqrt(4*noise), ofShare)
+	sigma := math.Sqrt(noise) / records
+	p.addFarNoise(quotient{math.Sqrt2 * sigma, 2 * sigma, 0})
+	p.addEach(1, records, math.Sqrt(4*noise), quotient{sigma, 2 * sigma, 0.5})
 	return p
 }
 
-// addEach completes an estimate of two means from 0 to span, over some records whose number has so much noise. It takes the noise in a mean, as shares of the span.
+// frailty is the factor by which an allowance for noise grows as a figure's records near the fewest that are compared.
+func frailty(q quotient) float64 { return nearLimit(pairedClarity*q.ofRecords, 1) }
+
+// addFarNoise takes the noise in the difference.
+func (p *paired) addFarNoise(q quotient) {
+	p.farNoise = frailty(q) * q.deviation(p.centre, z*frailty(q))
+}
+
+// addEach completes an estimate of two means from 0 to span, over some records whose number has so much noise. It takes each form that the noise in a mean may have, as shares of the span.
 // A pair's counts need not show how either model's values vary, so each is taken to vary as much as a proportion does.
-func (p *paired) addEach(span, records, ofRecords float64, noise func(share float64) float64) {
+func (p *paired) addEach(span, records, ofRecords float64, forms ...quotient) {
+	noise := func(share, deviations float64) (most float64) {
+		for _, q := range forms {
+			most = max(most, q.deviation(share, deviations))
+		}
+		return most
+	}
 	p.span, p.perRecord = span, span/(records-float64(swampedWithin*ofRecords))
 	for i, share := range []float64{clip(p.first/span, 0), clip(p.second/span, 0)} {
-		reach := float64(z * noise(share))
-		share, p.each[i].noise = min(max(0.5, share-reach), share+reach), span*noise(share)
+		own, reach := &p.each[i], float64(z*noise(share, 0))
+		own.noise, own.farNoise = span*noise(share, 0), span*noise(share, z*nearLimit(1, 1))
+		own.frailNoise = own.farNoise * frailty(forms[0])
+		share = min(max(0.5, share-reach), share+reach)
 		ends := wilson(share*records, records) // which needs half a record more on a handful
-		p.each[i].sampling, p.each[i].tolerated = span*(max(share-ends[0], ends[1]-share)+0.5/records)/z, span*MostNoise
+		own.sampling, own.tolerated = span*(max(share-ends[0], ends[1]-share)+0.5/records)/z, span*MostNoise
 	}
 }
 
@@ -160,9 +177,9 @@ func (p *PairedTable) addLoss(l counts.Layout, c counts.Compared, m moments) {
 	case target.Region:
 		e.rounding = c.Most / float64(t.Loss.Steps)
 	}
-	e.addEach(c.Most, n, m.ofRecords, func(share float64) float64 { // a withdrawn record leaves a half in a sum, or nothing
-		return math.Sqrt(square(m.sigma)+square(max(share, 0.5-share)*m.ofRecords)) / n
-	})
+	e.addFarNoise(quotient{c.Most * math.Sqrt2 * m.sigma / n, m.ofRecords / n, 0})
+	// A withdrawn record leaves nothing in a sum, or a half.
+	e.addEach(c.Most, n, m.ofRecords, quotient{m.sigma / n, m.ofRecords / n, 0}, quotient{m.sigma / n, m.ofRecords / n, 0.5})
 	for i, value := range []float64{e.first, e.second} {
 		if !e.onlyDifference {
 			e.each[i].tolerated = Find(c.Figure).tolerating(p.truths(), value, 0).tolerated
@@ -198,7 +215,7 @@ func pairedAUROC(joint [][]uint64, bins int, version2 bool) *paired {
 		}
 	}
 	p.sampling = math.Sqrt(variance)
-	p.addEach(1, slices.Min(alone[0].rows), 0, func(float64) float64 { return 0 }) // by Birnbaum and Klose's (1957) bound
+	p.addEach(1, slices.Min(alone[0].rows), 0, quotient{}) // by Birnbaum and Klose's (1957) bound
 	return p
 }
 

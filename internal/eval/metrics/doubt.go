@@ -19,6 +19,7 @@ type doubt struct {
 	deviation, tolerated float64
 	pooled               float64   // the part of the deviation that only ever lowers the figure
 	ends                 *Interval // that its interval must hold if it is shown by itself: see [Metric.widened]
+	isFrail, isBrink     bool      // so many times the noise would leave it undefined: see [frail] and [brink]
 	most                 float64   // see [Metric.capOf]
 }
 

@@ -195,6 +195,9 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 		mean.pooled, mean.most = mean.pooled+float64(s.weight*d.pooled), mean.most+float64(s.weight*d.most)
 	}
 	mean.deviation = max(mean.deviation, mean.pooled)
+	if len(shares) == 1 {
+		mean.ends = shares[0].doubts[name].ends
+	}
 	if len(shares) < 2 || shares[0].Signed == nil || shares[0].Version2 || !Find(name).hasCorners {
 		return mean
 	}
@@ -213,7 +216,7 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 // intervalOfMean errs on the wide side. The tables count the same patients, and do not show how one patient's labels go together,
 // so their sampling errors are added up as if they always pointed the same way. Their noise is independent, and mostly averages out.
 func (m *Metric) intervalOfMean(value float64, shares []share) (Interval, bool) {
-	var sampling, bias [2]float64
+	var sampling, bias, ofBrink [2]float64
 	var noiseSquared float64
 	for _, s := range shares {
 		ends, ok := s.rough.Intervals[m.Name]
@@ -225,6 +228,9 @@ func (m *Metric) intervalOfMean(value float64, shares []share) (Interval, bool) 
 		own := **m.field(&s.rough)
 		for side, end := range ends {
 			sampling[side] += float64(s.weight * root(square(end-own)-square(noise)))
+			if d := s.doubts[m.Name]; d.isBrink && len(shares) > 1 { // the mean is shown only if noise lets this table's figure through
+				ofBrink[side] += float64(square(s.weight) * max(square(d.ends[side]-own)-square(end-own), 0))
+			}
 		}
 		// Noise does not average out where it is clipped: a figure at the end of its range is drawn in by 0.4 of a deviation.
 		for side, room := range [2]float64{own - m.least, m.clip(math.Inf(1)) - own} {
@@ -232,7 +238,9 @@ func (m *Metric) intervalOfMean(value float64, shares []share) (Interval, bool) 
 		}
 		bias[1] += float64(s.weight * s.doubts[m.Name].pooled)
 	}
-	reach := func(side int) float64 { return math.Sqrt(square(sampling[side])+noiseSquared) + bias[side] }
+	reach := func(side int) float64 {
+		return math.Sqrt(square(sampling[side])+noiseSquared+ofBrink[side]) + bias[side]
+	}
 	return Interval{m.clip(value - reach(0)), m.clip(value + reach(1))}, true
 }
 

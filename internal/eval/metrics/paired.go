@@ -72,8 +72,10 @@ type paired struct {
 	onlyDifference        bool
 	// These are the standard deviations that the sample and the noise give it, and the most that rounding can have moved it.
 	sampling, noise, rounding float64
-	// each is the same for either model's own figure, with the most noise at which that is shown.
-	each [2]struct{ sampling, noise, tolerated float64 }
+	// farNoise takes the place of noise from version 3 on. It allows for noise having inflated the number of records: see [quotient] and [frailty].
+	farNoise float64
+	// each is the same for either model's own figure, with the most noise at which that is shown. Only its frailNoise includes [frailty].
+	each [2]struct{ sampling, noise, farNoise, frailNoise, tolerated float64 }
 	// perRecord is the most by which one record can move either model's figure, and span the most that all can.
 	perRecord, span float64
 }
@@ -195,11 +197,13 @@ func meanOfPaired(tables []PairedTable, name string) *paired {
 func (p *paired) add(q *paired, weight float64) {
 	p.first, p.second, p.centre = p.first+float64(weight*q.first), p.second+float64(weight*q.second), p.centre+float64(weight*q.centre)
 	p.noise, p.rounding = math.Sqrt(square(p.noise)+square(weight*q.noise)), p.rounding+float64(weight*q.rounding)
+	p.farNoise = math.Sqrt(square(p.farNoise) + square(weight*q.farNoise))
 	p.onlyDifference, p.span = p.onlyDifference || q.onlyDifference, p.span+float64(weight*q.span)
 	for i, own := range q.each {
 		sum := &p.each[i]
 		sum.sampling, sum.tolerated = sum.sampling+float64(weight*own.sampling), sum.tolerated+float64(weight*own.tolerated)
 		sum.noise = math.Sqrt(square(sum.noise) + square(weight*own.noise))
+		sum.farNoise, sum.frailNoise = math.Sqrt(square(sum.farNoise)+square(weight*own.farNoise)), math.Sqrt(square(sum.frailNoise)+square(weight*own.frailNoise))
 	}
 }
 
@@ -209,7 +213,11 @@ func (p *paired) shown(m Metric, version2 bool) Difference {
 		most = loss.MostBrierOverClasses
 	}
 	within := func(x float64) float64 { return min(max(x, -most), most) }
-	reach := float64(z*math.Sqrt(square(p.sampling)+square(p.noise))) + p.rounding
+	noise := p.noise
+	if !version2 {
+		noise = max(noise, p.farNoise)
+	}
+	reach := float64(z*math.Sqrt(square(p.sampling)+square(noise))) + p.rounding
 	d := Difference{Metric: m.Name, Difference: within(p.first - p.second), perRecord: p.perRecord, span: p.span}
 	capped := m.capOf(p.span, version2)
 	d.Interval = Interval{min(within(p.centre-reach), d.Difference), max(within(p.centre+reach), d.Difference)}.withinCap(capped, d.Difference)
@@ -227,7 +235,8 @@ func (p *paired) shown(m Metric, version2 bool) Difference {
 	}
 	d.First, d.Second = new(m.clip(p.first)), new(m.clip(p.second))
 	around := func(value float64, model int) Interval {
-		reach := float64(z*math.Sqrt(square(p.each[model].sampling)+square(p.each[model].noise*nearLimit(nearness, 1)))) + p.rounding
+		own := p.each[model]
+		reach := float64(z*math.Sqrt(square(own.sampling)+square(max(own.farNoise*nearLimit(nearness, 1), own.frailNoise)))) + p.rounding
 		return m.around(value, reach, reach).withinCap(capped, value)
 	}
 	if !version2 {

@@ -10,7 +10,8 @@ import (
 // to where a figure is flat and wrong, and it then looks sure. So from version 3 on, an interval holds the figure's range over all the
 // counts from which those that were seen could have come. journal/2027-01-09-ranges.md has the reasons and the measurements.
 
-// farthest is the most standard deviations of noise that a range allows for. A range that wide holds however a figure came to be shown.
+// farthest is the most standard deviations of noise that a range allows for. A range that wide holds however a figure came to be shown,
+// unless it hardly ever is: see journal/bugs/F486-a-figure-that-is-hardly-ever-shown.md.
 const farthest = 4
 
 // A neighbourhood is the ellipsoid of tables that lie within so many standard deviations of one: of its sample, and of its noise.
@@ -174,24 +175,40 @@ func (m *Metric) widened(d doubt, s samples, value float64) doubt {
 		ends := m.rangeOver(neighbourhood{s.seen, 0, deviations})
 		return m.ofFigure(value, max(value-ends[0], ends[1]-value)/deviations)
 	}
-	if !m.hasCorners && !(d.deviation <= d.tolerated) { // it is left out anyway
+	d.isFrail = m.isUndefinedIn(s.seen, frail)
+	d.isBrink = d.isFrail && m.isUndefinedIn(s.seen, brink)
+	if !m.hasCorners && !d.isBrink && !(d.deviation <= d.tolerated) { // it is left out anyway, and no mean needs its range
 		return d
 	}
 	far := perDeviation(farthest)
 	if m.hasCorners { // the whole of a rise that lies within reach could be a single step away
 		d.deviation, far = max(far, perDeviation(z), perDeviation((z+farthest)/2)), far*farthest/z
 	}
-	// The nearer a figure is to being left out, for any reason, the likelier that only an unusual draw of noise let it through.
-	deviations := min(z*nearLimit(max(far, d.deviation), d.tolerated), farthest)
-	louder := *s.seen
-	louder.noise.variance *= 4
-	if still, _ := m.formula(&louder); math.IsNaN(still + deviations) {
-		deviations = farthest
-	}
-	if deviations > z {
+	if deviations := d.allowance(far); deviations > z {
 		d.ends = new(m.rangeOf(s, deviations))
 	}
 	return d
+}
+
+// A figure gets its farthest range if frail times the noise would leave it undefined. A mean allows for that only from brink times,
+// which is as clear as noise is likely to make a table that is mostly undefined. Otherwise its noise would not average out.
+const frail, brink = 2, 1.3
+
+func (m *Metric) isUndefinedIn(t *table, timesNoise float64) bool {
+	louder := *t
+	louder.noise.variance *= square(timesNoise)
+	still, _ := m.formula(&louder)
+	return math.IsNaN(still)
+}
+
+// allowance returns how many standard deviations of noise a figure's range allows for, given how large those are far from its counts.
+// The nearer a figure is to being left out, for any reason, the likelier that only an unusual draw of noise let it through.
+func (d doubt) allowance(far float64) float64 {
+	deviations := min(z*nearLimit(max(far, d.deviation), d.tolerated), farthest)
+	if d.isFrail || math.IsNaN(deviations) {
+		return farthest
+	}
+	return deviations
 }
 
 // bendsInSample reports whether a figure needs a range with exact counts too. A calibration slope does if a few records decide it.

@@ -80,7 +80,10 @@ func (c Counts) sumsFit() bool {
 }
 
 // An estimate is the mean of a loss, and the standard deviation that noise gives it.
-type estimate struct{ mean, deviation float64 }
+type estimate struct {
+	mean, deviation float64
+	noise           quotient
+}
 
 // A divisor is the number of records that some sums are over, which is NaN if noise hides it.
 type divisor struct {
@@ -109,7 +112,10 @@ func (d divisor) mean(l loss.Loss, sum Sum) estimate {
 		blank = float64(l.Blank())
 	}
 	steps := (float64(sum.Total) - float64(blank*d.missing)) / d.records
-	return estimate{l.Least + float64(stepOf(l)*steps), stepOf(l) / d.records * math.Sqrt(square(sum.Sigma)+float64(d.variance*square(steps-blank)))}
+	return estimate{
+		l.Least + float64(stepOf(l)*steps), stepOf(l) / d.records * math.Sqrt(square(sum.Sigma)+float64(d.variance*square(steps-blank))),
+		quotient{stepOf(l) * sum.Sigma / d.records, math.Sqrt(d.variance) / d.records, l.Least + float64(stepOf(l)*blank)},
+	}
 }
 
 // addSums puts the figures of the sums in place of any that the table gave.
@@ -144,6 +150,11 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 			if c.Signed != nil {
 				d := metric.doubtOfSum(t, e, stepOf(l))
 				d.most = most
+				if !c.Version2 {
+					d.isFrail, d.isBrink = frail*swampedWithin*e.noise.ofRecords >= 1, brink*swampedWithin*e.noise.ofRecords >= 1
+					far, ofSample := e.noise.reach(e.mean, d.allowance(0)), float64(z*math.Sqrt(variance/records))
+					d.ends = new(metric.around(e.mean, math.Sqrt(square(far[0])+square(ofSample))+below, math.Sqrt(square(far[1])+square(ofSample))+above))
+				}
 				doubts[l.Figure] = d
 			}
 			ends := metric.around(e.mean, ofNoise+below, ofNoise+above)

@@ -6,8 +6,7 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | --- | --- | --- |
 | | **Lost data** | |
 | | **Privacy** | |
-| K12 | A team's integer model is decoded beside the labels, and the hospital believes the child that admits a model. No attack is known. | 44, 46 |
-| P41 | Time and rounding on an unusual processor can name a hospital. | 100 |
+| P41 | What is left of it: rounding on an unusual processor may name a hospital, which takes two kinds of machine to try. The tests of padding and slots pass in a build without vector instructions, but the timed attack was not run there. | 100 |
 | Q14 | After members are added, an older key can still be opened by the fewer who once held it. | 27 |
 | Q58 | That an unproved model overran or kept failing is public, and outside the budget. | 44 |
 | | **Figures and answers** | |
@@ -18,7 +17,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
 | F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
 | F494 | Seen, now that the outside check allows nothing for overload: a queue that is full when the last fault ends can take over 60 s to empty. On three busy cores, 115 of 288 scores of *burst* were later, and 14 of 2,060 of *backlog*. All were published. | 20 |
-| S903, K30 | Uploads of large models can outlast their limits. | 7, 141 |
 | Q35 | Seen in one run of two: a light score took 2.2 s beside 10,000 images, against a target of 3 s and a promise of one more. | 223 |
 | Q36, Q37 | Below 16 kB a second a request is cut off. A model of up to 8 MiB starts again after a break of over a minute, and any after its member's restart. | 350, 680 |
 | | **Limits** | |

@@ -14,6 +14,8 @@ A large run, and one that has overrun, are not counted among the heavy models. N
 With those runs in the heavy models' queue, the hospital reached 1,016 MiB and the test passed. Each figure is one run on a busy machine.
 That was not kept. By reading, such a run can hold the queue for hours, and the hospital would meanwhile be absent from other challenges' heavy models. To end it instead had leaked timing three times (R80, R93, P171).
 
+The lease that now stands still for [F272](F272-a-large-run-drops-a-hospital-elsewhere.md) does not save that queue, by reading: it covers neither a proved model that waits, nor a run that has overrun.
+
 Not tried: to set part of the bound aside for those runs, and refuse a challenge whose largest model does not fit there. The least bound could then serve no unproved model.
 
 ## Tests

@@ -315,11 +315,16 @@ def labelled(*labels: Any) -> pd.DataFrame:
         (labelled("08:00", "09:00"), labelled("09:00", "10:00"), True),
         (labelled(3, 4), labelled(4, 5), True),
         (labelled(0, 1).T, labelled(1, 0).T, True),
-        (labelled("visit 1", "visit 2").T, labelled("visit 2", "visit 3").T, True),
+        (labelled("pulse", "temp").T, labelled("temp", "pressure").T, False),
+        (labelled(220045, 220179), labelled(220179, 220210), False),
+        (*(tuple(c for _, c in labelled(*order).items()) for order in [("pulse", "temp"), ("temp", "pulse")]), False),
+        (*(labelled("pulse", "temp").set_axis(kinds) for kinds in [["icu", "ward"], ["ward", "icu"]]), True),
+        (*(labelled("pulse", "temp").set_axis(kinds) for kinds in [["icu", "icu"], ["visit 2", "visit 3"]]), True),
+        (labelled("01/02/2020", "02/02/2020").T, labelled("02/02/2020", "03/02/2020").T, True),
     ],
 )
 def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
-    """F424"""
+    """F424, F515, F516"""
     table = pd.DataFrame([{"x": first}, {"x": second}])
     if is_alike:
         patients.convert(table, tmp_path / "out", ["x"])

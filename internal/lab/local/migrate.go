@@ -1,14 +1,17 @@
 package local
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 )
 
-// migrateChallenges takes out the "delta = 0" that versions 1 and 2 wrote for the default, which is now refused. The terms stay as they were.
+// Versions 1 and 2 wrote these zeros for the defaults, and they are now refused.
+var unsetNoise = regexp.MustCompile(`, (?:delta|scores_per_team) = 0(,| })`)
+
+// migrateChallenges takes those out. The terms stay as they were.
 func (c *Consortium) migrateChallenges() error {
 	names, err := c.list(challengesFolder, ".toml")
 	if err != nil {
@@ -17,8 +20,8 @@ func (c *Consortium) migrateChallenges() error {
 	for _, name := range names {
 		path := filepath.Join(c.Dir, challengesFolder, name+".toml")
 		text, err := os.ReadFile(path)
-		if before, after, found := bytes.Cut(text, []byte(", delta = 0, teams = ")); found {
-			err = durable.WriteFile(path, bytes.Join([][]byte{before, after}, []byte(", teams = ")), 0o644)
+		if unsetNoise.Match(text) {
+			err = durable.WriteFile(path, unsetNoise.ReplaceAll(text, []byte("$1")), 0o644)
 		}
 		if err != nil {
 			return err

@@ -17,5 +17,5 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 			t.Fatal(err)
 		}
 		return arrived
-	}, "Model", "Admits.isUnpadded", "walked", "padding", "judge", "parent", "memoryBytes", "patience")
+	}, "Model", "Admits.isUnpadded", "Admits.isUnguarded", "walked", "padding", "judge", "parent", "memoryBytes", "patience")
 }

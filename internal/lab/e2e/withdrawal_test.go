@@ -51,7 +51,12 @@ func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 			c.fail("its terms and its size allow 3", withdraw("700", "701", "702", "703")...)
 			c.fail("its terms and its size allow 1", "hospital", "withdraw", "--config", c.Hospitals[1].Config(), "sepsis-1-0", "sepsis-1-1")
 			c.scoreOver(6, c.submit(k.linear(1)))
-			c.changesNothing(func() { c.succeed("sepsis", withdraw("0700", "sepsis-0-5")...) })
+			c.atRest() // the memo that goes with a report can come after its score, and after a rest
+			c.atRest()
+			c.changesNothing(func() {
+				c.succeed("sepsis", withdraw("0700", "sepsis-0-5")...)
+				time.Sleep(watchFor)
+			})
 			k.forget(0, "700")
 			k.forget(0, "sepsis-0-5")
 			after := c.submit(k.linear(2))

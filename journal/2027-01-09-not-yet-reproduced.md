@@ -4,7 +4,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 
 | id | what may go wrong | promises |
 | --- | --- | --- |
-| | **Lost data** | |
 | | **Privacy** | |
 | P41 | What is left of it: rounding on an unusual processor may name a hospital, which takes two kinds of machine to try. The tests of padding and slots pass in a build without vector instructions, but the timed attack was not run there. | 100 |
 | Q14 | After members are added, an older key can still be opened by the fewer who once held it. | 27 |
@@ -14,8 +13,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | Q12 | By default correctness is encrypted for small groups of records, where the brief says for each. | |
 | Q42 | A conversion may differ from its library on 0.5% of risks, and an integer model on 2% of classes. | 75, 333, 501 |
 | | **Waits** | |
-| F302 | Seen, and caused by G1's fix: a later final on the same records passes a held first one, and fixes its cell with the absent hospitals in it. It is then never published, though five of six report and the sixth is revoked. | 7, 65 |
-| F300 | Seen, and caused by P1200's fix: on a recovered ledger, the switch to rules 3 changes the generation that a report names, and not its attempt. Members split between a hospital's two reports until they restart. | 7, 14, 122 |
 | F494 | Seen, now that the outside check allows nothing for overload: a queue that is full when the last fault ends can take over 60 s to empty. On three busy cores, 115 of 288 scores of *burst* were later, and 14 of 2,060 of *backlog*. All were published. | 20 |
 | Q35 | Seen in one run of two: a light score took 2.2 s beside 10,000 images, against a target of 3 s and a promise of one more. | 223 |
 | Q36, Q37 | Below 16 kB a second a request is cut off. A model of up to 8 MiB starts again after a break of over a minute, and any after its member's restart. | 350, 680 |
@@ -34,3 +31,4 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 
 - A false share of the noise's coin goes on no record.
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
+- Old settings that say `report = true`, restored beside a data folder that has survived, rejoin a challenge that was left since. The node cannot tell that from its operator's own edit.

@@ -71,16 +71,25 @@ func (m *Model) CheckRisksOn(set *records.Set) error {
 		return err
 	}
 	var predictions []float32
-	tables, scores := target.Tables(m.Spec.Targets), m.Integer.Scores(features)
-	for record := range set.Len() {
+	tables := target.Tables(m.Spec.Targets)
+	for i, output := range m.Unheld(features) {
+		if tables[i%len(tables)].HasBins() {
+			predictions = append(predictions, output)
+		}
+	}
+	return m.CheckRisks(predictions)
+}
+
+// Unheld returns the integer model's output in each table, one record after another, before any is held between 0 and 1.
+func (m *Model) Unheld(features []int32) (outputs []float32) {
+	scores := m.Integer.Scores(features)
+	for record := range scores[0] {
 		for head, link := range m.Integer.Links {
 			if link.Curve == stepmodel.Held {
 				link.Curve = stepmodel.Identity
 			}
-			if tables[head].HasBins() {
-				predictions = append(predictions, float32(link.At(scores[head][record])))
-			}
+			outputs = append(outputs, float32(link.At(scores[head][record])))
 		}
 	}
-	return m.CheckRisks(predictions)
+	return outputs
 }

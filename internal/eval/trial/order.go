@@ -130,7 +130,7 @@ func (on Machine) misorderedOn(ctx context.Context, m *prepare.Model, labelled *
 		}
 	}
 	if own, ok := withoutRuntime(m, labelled); ok {
-		return misordered(layout, rows, own)
+		return misordered(layout, rows, own.answers)
 	}
 	return nil
 }

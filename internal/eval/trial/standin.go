@@ -11,32 +11,52 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// withoutRuntime returns an integer model's answers, which show a mistake as well as the file's would.
+// A standIn is what an integer model makes of some records, which shows a mistake as well as the file's answers would.
+type standIn struct {
+	answers
+	outputs []float32 // are its risks before they are held between 0 and 1
+}
+
+// lostOrder is the function of that name for each table of risks.
+func (s standIn) lostOrder(tables []target.Table) error {
+	for t, table := range tables {
+		if table.Kind != target.Risk {
+			continue
+		}
+		if err := lostOrder(widen(everyNth(s.outputs, t, len(tables))), everyNth(s.risks, t, len(tables))); err != nil {
+			return flawIn(tables, t, err)
+		}
+	}
+	return nil
+}
+
+// withoutRuntime tries an integer model in the file's place.
 // A model that is not proved is converted for this alone. It reports false if that cannot be done.
-func withoutRuntime(m *prepare.Model, set *records.Set) (_ answers, ok bool) {
+func withoutRuntime(m *prepare.Model, set *records.Set) (_ standIn, ok bool) {
 	if m.Integer == nil {
 		if m.Original.Bundle != nil || set.Stored != nil {
-			return answers{}, false
+			return standIn{}, false
 		}
-		standIn := &prepare.Model{Spec: proto.CloneOf(m.Spec)}
+		converted := &prepare.Model{Spec: proto.CloneOf(m.Spec)}
 		if len(m.Spec.Scales) == 0 {
-			standIn.Spec.Scales = scalesAround(set)
+			converted.Spec.Scales = scalesAround(set)
 		}
 		var err error
-		standIn.Integer, err = quantize.Convert(m.Original, ledger.Scales(standIn.Spec))
+		converted.Integer, err = quantize.Convert(m.Original, ledger.Scales(converted.Spec))
 		if err != nil {
-			return answers{}, false
+			return standIn{}, false
 		}
-		m = standIn
+		m = converted
 	}
 	integers, err := challenge.Integers(m.Spec, set)
 	if err != nil {
-		return answers{}, false
+		return standIn{}, false
 	}
-	return integerAnswers(m, integers), true
+	return standIn{integerAnswers(m, integers), m.Unheld(integers)}, true
 }
 
 // scalesAround gives each feature a scale that holds all its values in a set, to four or five digits.

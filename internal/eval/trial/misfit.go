@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -22,31 +23,42 @@ const (
 type Misfit struct{ error }
 
 // misfit says if the bins that come of a team's own "bins" or "risks" would lose much more of some answers than bins that were fitted to those.
-// rows are the records' truths in every table, or nil.
-func misfit(layout counts.Layout, isNoisy bool, rows []int, a answers, source string) error {
+// given are the predictions that the bins were fitted to, or nil.
+func misfit(layout counts.Layout, isNoisy bool, sample *records.Set, a answers, given []float32, source string) error {
 	a.risks = asCounted(layout.Tables, a)
 	for t, table := range layout.Tables {
 		if !table.HasBins() || layout.Binning[t].Unfitted || table.ErrorScale != nil { // such errors are counted without bins
 			continue
 		}
 		own := a.in(layout, t)
-		fitted, err := binning.New(table.Target, binning.Fit(table, isNoisy, own.risks))
+		flaw, err := flawOfBins(layout, isNoisy, sample.Rows(), t, own)
 		if err != nil {
 			return err
 		}
-		given, best := own.binnedIn(layout.Binning[t]), own.binnedIn(fitted)
-		var flaw string
-		switch {
-		case shift(table, own.risks, given) > 2*shift(table, own.risks, best)+mostShifted:
-			flaw = "their values are far from its predictions"
-		case isCrowded(table, own.risks, given, best) && (rows == nil || !costsNothing(layout, rows, t, given, best)):
-			flaw = "many records that it ranks would be tied in one bin"
-		default:
+		itsGiven := everyNth(given, target.WithBins(layout.Tables[:t]), target.WithBins(layout.Tables))
+		if flaw == "" || (mayBeShuffled(layout, sample, t, own.risks) && fitOnceUnshuffled(layout, isNoisy, t, own, itsGiven)) {
 			continue
 		}
 		return Misfit{fmt.Errorf("the %s that were given do not fit its output for %s: on the sample, %s. They may be another model's; give none, and bins are fitted to this one", source, table.Name(), flaw)}
 	}
 	return nil
+}
+
+// flawOfBins is empty if the layout's bins fit some answers in table t. rows are the records' truths in every table, or nil.
+func flawOfBins(layout counts.Layout, isNoisy bool, rows []int, t int, own answers) (string, error) {
+	table := layout.Tables[t]
+	fitted, err := binning.New(table.Target, binning.Fit(table, isNoisy, own.risks))
+	if err != nil {
+		return "", err
+	}
+	given, best := own.binnedIn(layout.Binning[t]), own.binnedIn(fitted)
+	switch {
+	case shift(table, own.risks, given) > 2*shift(table, own.risks, best)+mostShifted:
+		return "their values are far from its predictions", nil
+	case isCrowded(table, own.risks, given, best) && (rows == nil || !costsNothing(layout, rows, t, given, best)):
+		return "many records that it ranks would be tied in one bin", nil
+	}
+	return "", nil
 }
 
 // binnedIn returns the value of each answer's bin, in one table.

@@ -1,0 +1,90 @@
+package trial
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// rises draws records of two correlated measures, and their risks, which grow with the first's excess over the second.
+func rises(spec *wire.ChallengeSpec, rng *rand.Rand, size int) (set *records.Set, risks []float32) {
+	set = &records.Set{Schema: challenge.Schema(spec)}
+	for range size {
+		level := 0.9 * rng.NormFloat64()
+		now, before := level+0.4*rng.NormFloat64(), level+0.4*rng.NormFloat64()
+		risk := 1 / (1 + math.Exp(3.5-3*(now-before)))
+		set.Features, set.Labels = append(set.Features, float32(now), float32(before)), append(set.Labels, int(one(rng.Float64() < risk)))
+		risks = append(risks, float32(risk))
+	}
+	return set, risks
+}
+
+func shuffleColumns(set *records.Set, rng *rand.Rand) {
+	for column := range 2 {
+		rng.Shuffle(set.Len(), func(i, j int) {
+			set.Row(i)[column], set.Row(j)[column] = set.Row(j)[column], set.Row(i)[column]
+		})
+	}
+	rng.Shuffle(set.Len(), func(i, j int) { set.Labels[i], set.Labels[j] = set.Labels[j], set.Labels[i] })
+}
+
+func TestAShuffledSampleStopsOnlyRisksAndBinsThatAreNotTheModels(t *testing.T) {
+	b := onnx.NewBuilder()
+	rise := b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, 2), b.Constant(onnx.NewTensor([]float32{3, -3}, 2, 1))})
+	b.Output(b.Op("Sigmoid", []string{b.Op("Add", []string{rise, b.Constant(onnx.NewTensor([]float32{-3.5}))})}), onnx.DataType_FLOAT, 1)
+	spec, rng := defaultTerms(128, "now", "before"), rand.New(rand.NewPCG(1, 2))
+	m := must(prepare.Convert(spec, b.Model().Bytes()))
+	_, validation := rises(spec, rng, 3000)
+	shuffled, _ := rises(spec, rng, 1000)
+	shuffleColumns(shuffled, rng)
+	for name, c := range map[string]struct {
+		of   func(risk float64) float64
+		fits bool
+	}{
+		"its own":        {func(risk float64) float64 { return risk }, true},
+		"its classes":    {math.Round, false},
+		"to one decimal": {func(risk float64) float64 { return math.Round(10*risk) / 10 }, false},
+		"spread evenly":  {func(float64) float64 { return rng.Float64() }, false},
+	} {
+		var risks []float32
+		for _, risk := range validation {
+			risks = append(risks, float32(c.of(float64(risk))))
+		}
+		for _, sample := range []*records.Set{shuffled, {Schema: shuffled.Schema, Features: shuffled.Features}} {
+			for _, o := range []Options{{Sample: sample, Predictions: risks}, {Sample: sample, Bins: m.Fit(m.SamplesOf(risks), nil)}} {
+				if r := must(here.Run(t.Context(), m, o)); (r.FarOff == nil) != c.fits || strings.Contains(fmt.Sprint(r.FarOff), "that were given") == c.fits {
+					t.Errorf("%s, as bins %v, %d labels: got %v", name, o.Bins != nil, len(sample.Labels), r.FarOff)
+				}
+			}
+		}
+	}
+}
+
+func TestWholeRecordsAreNotTakenForShuffledOnes(t *testing.T) {
+	spec, rng := defaultTerms(128, "now", "before"), rand.New(rand.NewPCG(1, 2))
+	layout := counts.Layout{Tables: target.Tables(spec.Targets)}
+	set, risks := rises(spec, rng, 1000)
+	labels := slices.Clone(set.Labels)
+	if mayBeShuffled(layout, &records.Set{Schema: set.Schema, Features: set.Features}, 0, risks) {
+		t.Error("correlated columns showed nothing")
+	}
+	shuffleColumns(set, rng)
+	if !mayBeShuffled(layout, set, 0, risks) {
+		t.Error("a shuffled sample was taken to be whole")
+	}
+	set.Labels = labels
+	if mayBeShuffled(layout, set, 0, risks) {
+		t.Error("labels that the outputs predict showed nothing")
+	}
+}

@@ -1,7 +1,10 @@
 package tallyboard_test
 
 import (
+	"archive/zip"
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -50,9 +53,15 @@ func withConsortium(m *testing.M) error {
 	if err := writeSurvivalRecords(sample, -1); err != nil {
 		return err
 	}
+	named := survival("survival-named", "", filepath.Join(dir, "named.zip"), 200, writeSurvivalArrays)
+	named.File.Features, named.File.Inputs = nil, []challenge.Input{{Name: "x", Shape: []uint32{2}}}
+	if err := writeSurvivalArrays(named.File.Sample, -1); err != nil {
+		return err
+	}
 	dir = filepath.Join(dir, "consortium")
 	c, err := local.LayOutSample(dir, program, local.Sizes{Members: 4, Hospitals: 5, Teams: 1, Records: 400},
-		survival("survival", challenge.InferenceProvable, sample, 0), survival("survival-unproved", challenge.InferenceOff, sample, 100))
+		survival("survival", challenge.InferenceProvable, sample, 0, writeSurvivalRecords),
+		survival("survival-unproved", challenge.InferenceOff, sample, 100, writeSurvivalRecords), named)
 	if err != nil {
 		return err
 	}
@@ -72,7 +81,8 @@ func withConsortium(m *testing.M) error {
 	return nil
 }
 
-func survival(name, inference, sample string, firstSeed int) local.Challenge {
+func survival(name, inference, sample string, firstSeed int, write func(path string, seed int) error) local.Challenge {
+	file := name + filepath.Ext(sample)
 	return local.Challenge{
 		File: &challenge.File{
 			Name: name, Features: []string{"x", "y"}, Noise: challenge.NoNoise(), Inference: inference, Sample: sample,
@@ -80,9 +90,9 @@ func survival(name, inference, sample string, firstSeed int) local.Challenge {
 		},
 		Records: func(hospital int, folder string) (string, error) {
 			if folder == "" {
-				return name + ".csv", nil
+				return file, nil
 			}
-			return name + ".csv", writeSurvivalRecords(filepath.Join(folder, name+".csv"), firstSeed+hospital)
+			return file, write(filepath.Join(folder, file), firstSeed+hospital)
 		},
 	}
 }
@@ -94,6 +104,33 @@ func writeSurvivalRecords(path string, seed int) error {
 		text = fmt.Appendf(text, "p%dr%d,%.2f,%.2f,%.3f,%d\n", seed, i, x, random.NormFloat64(), 0.001+random.ExpFloat64()/math.Exp(x), min(random.IntN(4), 1))
 	}
 	return os.WriteFile(path, text, 0o600)
+}
+
+// writeSurvivalArrays is [writeSurvivalRecords] with both features in one named input.
+func writeSurvivalArrays(path string, seed int) error {
+	random, labels, file := rand.New(rand.NewPCG(uint64(seed), 2)), []byte("id,x,days,died\n"), new(bytes.Buffer)
+	files, archive := map[string][]byte{}, zip.NewWriter(file)
+	for i := range 300 {
+		x := random.NormFloat64()
+		array := fmt.Appendf([]byte("\x93NUMPY\x01\x00\x76\x00"), "%-117s\n", "{'descr': '<f4', 'fortran_order': False, 'shape': (2,), }")
+		for _, value := range []float64{x, random.NormFloat64()} {
+			array = binary.LittleEndian.AppendUint32(array, math.Float32bits(float32(value)))
+		}
+		files[fmt.Sprint(i, ".npy")] = array
+		labels = fmt.Appendf(labels, "p%dr%d,%d.npy,%.3f,%d\n", seed, i, i, 0.001+random.ExpFloat64()/math.Exp(x), min(random.IntN(4), 1))
+	}
+	files["labels.csv"] = labels
+	for name, content := range files {
+		w, err := archive.Create(name)
+		if err != nil {
+			return err
+		}
+		w.Write(content)
+	}
+	if err := archive.Close(); err != nil {
+		return err
+	}
+	return os.WriteFile(path, file.Bytes(), 0o600)
 }
 
 func savePapersReceipt(ctx context.Context, c *local.Consortium) error {

@@ -61,3 +61,22 @@ func TestAReversedModelWithNoIntegerFormIsRefusedByPythonsRuntime(t *testing.T) 
 		}
 	}
 }
+
+// F512.
+func TestAReversedModelOnNamedInputsIsRefusedByPythonsRuntime(t *testing.T) {
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	for _, c := range []struct {
+		python    string
+		weight    float32
+		isRefused bool
+	}{{python, 1, false}, {python, -1, true}, {os.DevNull, 1, false}} {
+		t.Setenv(trial.PythonVariable, c.python)
+		e := survivalModel(c.weight, "Identity")
+		e.Challenge = "survival-named"
+		_, bins, err := team.prepare(t.Context(), e)
+		if (bins == nil) != c.isRefused || strings.Contains(fmt.Sprint(err), "worse than chance") != c.isRefused {
+			t.Errorf("%+v got %v", c, err)
+		}
+	}
+}

@@ -89,7 +89,8 @@ type Entry struct {
 // Submit sends a model to a challenge, and returns once it is saved. Like the command "tallyboard submit", it first tries
 // the model on the challenge's sample, and refuses one with a mistake, such as outputs in the wrong order. It has no sandbox, so it runs
 // the file with the onnxruntime of the Python in TALLYBOARD_PYTHON or on the path, or else tries an integer model of it.
-// If neither can be done, the model goes untried, so run "tallyboard model check" on each new kind of model.
+// If neither can be done, as for named inputs with no such Python, the model goes untried,
+// so run "tallyboard model check" on each new kind of model.
 //
 // If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
 // same entry again to find out, which is safe and takes no more quota.
@@ -178,7 +179,7 @@ func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (_ *wire.Bins
 		o.Outputs = e.Outputs
 	}
 	needsSample := len(e.Risks) == 0 && target.WithBins(target.Tables(m.Spec.Targets)) > 0
-	if m.Spec.Sample != nil && len(m.Spec.Inputs) == 0 { // only the sandbox runs a model on named inputs
+	if m.Spec.Sample != nil {
 		o.Sample, err = t.client.SampleRecordsInProcess(ctx, m.Spec)
 	}
 	if err != nil && (needsSample || wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND) { // its organiser may not have published it

@@ -11,7 +11,7 @@ With its risks given, a reversed survival model that has no integer form is sent
 The check needs the model's answers on labelled records, and given risks have no labels.
 
 ## Fix
-F460 tries Python and then an integer model, which covers linear models, trees and most networks. To refuse the rest would break every right program that sends such a model with its risks.
+F460 tries Python and then an integer model, which covers linear models, trees and most networks. Named inputs and large images have no integer form, so only Python tries them ([F512](F512-named-inputs-went-untried.md)). To refuse the rest would break every right program that sends such a model with its risks.
 
 ## Cost
 None.

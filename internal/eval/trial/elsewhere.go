@@ -45,7 +45,7 @@ func (r *Result) compareWithElsewhere(ctx context.Context, on Machine, m *prepar
 	}
 	elsewhere := new(outcome)
 	if len(plain.Outputs.Masks) > 0 {
-		elsewhere.predictions, err = on.predictInSandbox(ctx, plain, sample, elsewhere.noteMasks)
+		elsewhere.predictions, err = on.predictJudged(ctx, plain, sample, elsewhere.noteMasks)
 	} else {
 		elsewhere.predictions, err = on.predict(ctx, plain, sample)
 	}

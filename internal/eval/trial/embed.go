@@ -15,7 +15,10 @@ import (
 // Embed runs a challenge's frozen encoder, which [model.AdmitEncoder] has admitted, on records that have its [model.EncoderInputs].
 // It is the organiser's file, so it runs in the sandbox. Each embedding is scaled to a length of 1, and rounded to its scale.
 func (on Machine) Embed(ctx context.Context, e *wire.Encoder, m *model.Model, set *records.Set) (*Predictions, error) {
-	values, err := on.predict(ctx, m, set)
+	values, err := on.predictInSandbox(ctx, m, set, nil)
+	if _, absent := err.(noSandbox); absent {
+		err = fmt.Errorf("%w: %w, and only the sandbox runs an encoder", ErrNoRuntime, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}

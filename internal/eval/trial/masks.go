@@ -58,7 +58,7 @@ func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeS
 		mu    sync.Mutex
 		drawn = map[int]bool{}
 	)
-	into.predictions, err = on.predictInSandbox(ctx, m, sample, func(patient int, masks [][]byte) error {
+	into.predictions, err = on.predictJudged(ctx, m, sample, func(patient int, masks [][]byte) error {
 		if !slices.ContainsFunc(masks, func(mask []byte) bool { return mask == nil }) {
 			mu.Lock()
 			drawn[patient] = true

@@ -1,33 +1,45 @@
-"""Runs a model for predict.go. The input is the file and then its records; the output is each named tensor in turn."""
+"""Runs a model for python.go. The input is the file and then calls: a count of records, and each of the model's inputs as float32.
+
+The file and each call get a byte, which is 1 for success. A call's is followed by the size and the bytes of each output.
+"""
 
 import sys
 
 sys.path = [folder for folder in sys.path if folder]  # so that no file in the working directory stands in for a package
 
+import json
+import math
+
 import numpy as np
 import onnxruntime
 
-size, batch, shape, is_unguarded, width, label, scores = sys.argv[1:]
+TYPES = {"tensor(float)": "f4", "tensor(double)": "f8", "tensor(int32)": "i4", "tensor(int64)": "i8", "tensor(bool)": "?"}
+
+terms, read = json.loads(sys.argv[1]), sys.stdin.buffer.read
 options = onnxruntime.SessionOptions()  # as at a hospital: see ort.NewOptions
 options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
 options.add_session_config_entry("session.disable_prepacking", "1")
-options.add_session_config_entry("session.set_denormal_as_zero", "0" if is_unguarded == "true" else "1")
-session = onnxruntime.InferenceSession(sys.stdin.buffer.read(int(size)), options, providers=["CPUExecutionProvider"])
-given, names, batch = session.get_inputs()[0], [name for name in (label, scores) if name], int(batch)
-records = np.frombuffer(sys.stdin.buffer.read(), "<f4").reshape(-1, *map(int, shape.split()))
-records = records.astype("f8" if given.type == "tensor(double)" else "f4")
+options.add_session_config_entry("session.set_denormal_as_zero", "0" if terms["is_unguarded"] else "1")
+session = onnxruntime.InferenceSession(read(terms["size"]), options, providers=["CPUExecutionProvider"])
+types = {given.name: TYPES[given.type] for given in session.get_inputs()}
 
 
-def run(some):
+def answer(reply: bytes) -> None:
+    sys.stdout.buffer.write(reply)
+    sys.stdout.buffer.flush()
+
+
+answer(b"\1")
+while count := read(4):
+    inputs = {}
+    for given in terms["inputs"]:
+        shape = [int.from_bytes(count, "little"), *given["sides"]]
+        inputs[given["name"]] = np.frombuffer(read(4 * math.prod(shape)), "<f4").reshape(shape).astype(types[given["name"]])
     try:
-        return session.run(names, {given.name: some})
+        outputs = session.run(terms["outputs"], inputs)
     except Exception:  # the runtime's errors share no other class
-        if is_unguarded != "true":
+        if not terms["is_unguarded"]:
             raise
-        failed = {label: np.full(len(some), -1, "<i8"), scores: np.full(len(some) * int(width), np.nan)}
-        return [failed[name] for name in names]
-
-
-batches = [run(records[i : i + batch]) for i in range(0, len(records), batch)]
-for parts in zip(*batches):
-    sys.stdout.buffer.write(b"".join(part.tobytes() for part in parts))
+        answer(b"\0")
+    else:
+        answer(b"\1" + b"".join(output.nbytes.to_bytes(8, "little") + output.tobytes() for output in outputs))

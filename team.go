@@ -20,7 +20,8 @@ import (
 // Team submits models under one team's key. It is safe for concurrent use.
 //
 // Like the command line, it keeps each change of members and the greatest height that it has seen in the folder TALLYBOARD_STATE,
-// or ~/.local/state/tallyboard, so that a later run takes no word from former members. If that cannot be written, each run starts from the trust file.
+// or ~/.local/state/tallyboard, so that a later run takes no word from former members. If that cannot be written or is closed to this user,
+// each run starts from the trust file.
 //
 // Its calls wait out any trouble with the network or the members, so give each a context that ends.
 type Team struct {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -39,6 +41,9 @@ func ResumeTrust(trust *identity.Trust) (*identity.Trust, error) {
 	dir, err := stateFolder()
 	if err != nil {
 		return trust, nil // Keep reports this
+	}
+	if _, err := os.Lstat(keptTrust(dir, trust)); errors.Is(err, fs.ErrPermission) {
+		return trust, nil // the folder is another user's, so no run of this one has kept anything there
 	}
 	return trust.Resume(keptTrust(dir, trust))
 }

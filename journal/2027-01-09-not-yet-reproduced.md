@@ -19,7 +19,6 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | | **Limits** | |
 | Q22 | With `join_with_gaps`, a removal goes ahead though a member that stays lacks blobs or blocks. | 481 |
 | K24 | What is left of it: made-up teams in several challenges together may take a member past `memory_mib`. | 39, 283 |
-| R240 | What is left of it: since F27, the Go package reads a sample in its user's process, once hospitals have read it within the limits. | 113, 313 |
 | R22 | Two teams may use up their challenge's rate of frames, and two addresses that of all strangers. | 39, 143 |
 | | **Checks** | |
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |

@@ -11,7 +11,7 @@
 Zero stood for a setting that was left out, and a time's grid comes from the sample alone.
 
 ## Fix
-Those zeros are refused, and so is a `max` that the sample's times pass.
+Those zeros are refused, and so is a `max` that the sample's times pass. [F536](F536-a-max-that-only-hospitals-pass.md) is what is left.
 Both releases' `up` had itself written `delta = 0`, so the refusal kept its folders from opening, as `e2e.TestUpFinishesWhatVersion1HadBegun` showed. It now takes that setting out of its own files.
 
 ## Cost

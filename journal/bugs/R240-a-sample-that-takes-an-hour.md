@@ -46,6 +46,6 @@ By its author, with those files. A hostile reading then found no bug that it bro
 CSV and `.npz` had no limit on time, and they and `.zip` were read in the caller's process. Every sample that is one file now goes through Parquet's reader, and decoded images come back through its pipe.
 The readings of one sample, with and without labels, share the 67 s. A refusal names its limit. The reader has limits, and no seccomp filter.
 
-That costs a process, about 10 ms, for each reading, and twice the scratch disk while images are handed over. The Go package still starts no reader ([F27](F27-go-runs-the-users-program-again.md)).
+That costs a process, about 10 ms, for each reading, and twice the scratch disk while images are handed over. The Go package still starts no reader ([F27](F27-go-runs-the-users-program-again.md)), which leaves [F535](F535-a-sample-in-the-users-process.md).
 
 `records.TestEveryFormOfSampleIsReadWholeUnderOneLimitOnTime` and `records.TestTheRefusalOfALargeSampleNamesTheLimit` show it. That a node remembers a refusal has no test.

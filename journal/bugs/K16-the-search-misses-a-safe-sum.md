@@ -26,7 +26,7 @@ A search that finds nothing can now use all its work, which took up to 0.25 s on
 ## Tests
 `cohort.TestAPatchedPanelWithASafeSumGetsACohort` and `TestAPanelWithASafeSumGetsACohort` were seen to fail without the fix. `TestTheExactTestAgreesWithEveryCombination` holds the new test to brute force, and `TestAnAuditConfirmsTheLastResortsOfAGreatK` the audit's work.
 The mixed simulation no longer takes the rule's word that no cohort exists, and tries every sum itself ([F493](F493-the-simulation-excused-waits.md)).
-`ledger.TestPatchesThatNoScoreHasUsedStandInNoCohortsWay` revokes seven where it revoked five, since those five now have a cohort without forgetting a patch.
+The last resort at first built on patches that no score had used, which is [F500](F500-a-last-resort-leaves-healthy-hospitals-out.md).
 
 ## What is still open
 A panel that has had all its patches gets no more, latecomers still join only K at a time, and shared records with subgroups get no patch. The work is bounded, and the problem is NP-hard.

@@ -13,6 +13,8 @@ Since [S804](S804-a-hospital-gone-from-every-cell.md), a revocation that leaves 
 ## Fix
 Under rules 3 a panel counts the patches that it has made since its last seal. If a search leaves no cohort, it is repeated without those, and they are forgotten if that gives one. A recovery takes them all as used, since lost blocks may have had a seal. Panels that share their records forget none, since another may depend on it.
 
+Since [F500](F500-a-last-resort-leaves-healthy-hospitals-out.md), the search is repeated even if it leaves a cohort.
+
 ## Cost
 Such a block has two searches.
 

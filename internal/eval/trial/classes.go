@@ -33,8 +33,13 @@ func misnumbered(layout counts.Layout, rows []int, own answers, t int) error {
 			}
 		}
 	}
+	truths := everyNth(rows, t, len(layout.Tables))
 	for _, scores := range [][][]float64{byRisk, byClass} {
-		if class, output, found := betterNumbering(everyNth(rows, t, len(layout.Tables)), scores); found {
+		class, output, found := betterNumbering(truths, scores)
+		if !found && len(scores) > 2 {
+			class, output, found = reversedPair(truths, mine.classes, scores)
+		}
+		if found {
 			return fmt.Errorf("it seems to have the classes of %s in another order, since the sample's records of %q are far better predicted by its output for %q. "+
 				"Fit it with the classes numbered from 0 in the challenge's order, which is %.300q", table.Label, table.Classes[class], table.Classes[output], table.Classes)
 		}

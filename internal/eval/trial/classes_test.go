@@ -49,6 +49,9 @@ func TestOneTargetsClassesInAnotherOrderAreNoticed(t *testing.T) {
 		"three, reversed":   {8, 200, []float64{-0.5, 0.5}, []int{2, 1, 0}},
 		"three, by name":    {8, 200, []float64{-0.5, 0.5}, []int{1, 2, 0}},
 		"three, no bins":    {0, 300, []float64{-0.5, 0.5}, []int{1, 2, 0}},
+		"the upper two":     {8, 300, []float64{0, 0.9}, []int{0, 2, 1}},
+		"upper, no bins":    {0, 500, []float64{0, 0.9}, []int{0, 2, 1}},
+		"by name, no bins":  {0, 160, []float64{0, 0.9}, []int{1, 2, 0}},
 		"two among five":    {8, 2000, []float64{-1, -0.3, 0.3, 1}, []int{0, 3, 2, 1, 4}},
 	} {
 		if err := misordered(graded(1, c.bins, c.records, 0.5, c.cuts, c.places)); !strings.Contains(fmt.Sprint(err), "classes of label in another order") {
@@ -65,6 +68,29 @@ func TestClassesInOrderPassOnAnySample(t *testing.T) {
 			bins, records, noise := int(seed%2*8), []int{10, 100, 1000}[seed/2%3], []float64{0.2, 1, 100}[seed/6%3]
 			if err := misordered(graded(seed, bins, records, noise, cuts, places)); err != nil {
 				t.Errorf("cuts %v, seed %d: %v", cuts, seed, err)
+			}
+		}
+	}
+}
+
+// Weights move a model's labels from the common classes to the rare ones, so that a swap can get more of them right.
+func TestWeightedClassesInOrderPassOnAnySample(t *testing.T) {
+	for _, weights := range [][]float32{{1, 10, 100}, {1, 100, 1}, {100, 1, 10}} {
+		for seed := range uint64(36) {
+			records, noise := []int{30, 300, 3000}[seed%3], []float64{0.5, 3, 100}[seed/3%3]
+			layout, rows, own := graded(seed, 8, records, noise, []float64{1, 2}, []int{0, 1, 2})
+			for first := 0; first < len(rows); first += len(layout.Tables) {
+				risks, sum := own.risks[first+1:][:3], float32(0)
+				for class := range risks {
+					sum += risks[class] * weights[class]
+				}
+				for class := range risks {
+					risks[class] *= weights[class] / sum
+				}
+				own.classes[first] = slices.Index(risks, slices.Max(risks))
+			}
+			if err := misordered(layout, rows, own); err != nil {
+				t.Errorf("weights %v, seed %d: %v", weights, seed, err)
 			}
 		}
 	}

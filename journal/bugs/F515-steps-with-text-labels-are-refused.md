@@ -11,10 +11,10 @@ Rows that were named for the kind of visit were refused, where version 2 scored 
 F424's fix took any named rows for channels.
 
 ## Fix
-Rows are channels only if the columns have no names, and no label comes twice.
+Rows are steps if a label comes twice. The first fix also went by the columns, which caused [F560](F560-names-on-both-sides-scramble-channels.md).
 
 ## Cost
-None.
+Named steps that no patient has twice cannot be told from channels, and are still refused if their order differs. The error says to give arrays.
 
 ## Tests
 `test_a_series_keeps_its_channels_in_order` was seen to fail without the fix.

@@ -14,7 +14,7 @@ Tuples were not looked into, and numbers were held to an order only among equal 
 A tuple is read as a list. Numbers may shift only if all rise by one step, as times do. Otherwise each has one place, as a name has.
 
 ## Cost
-Uneven times as columns, beside unnamed rows, and visits' names that shift, beside unnamed columns, must be given as arrays. Rows that are item ids are still taken for steps.
+Uneven times as columns must be given as arrays. Rows that are item ids are still taken for steps.
 
 ## Tests
 `test_a_series_keeps_its_channels_in_order` was seen to fail without the fix.

@@ -227,6 +227,18 @@ def test_a_transparent_background_is_black_by_every_way(colours: Any, clear: int
     assert [each and each["trial"]["metrics"]["dice"] for each in answers] == [1 if is_read else None] * 2
 
 
+@pytest.mark.parametrize("regions", [(2, 9), (9, 9), (2, 3)])
+def test_black_ink_on_a_clear_canvas_is_not_inverted(regions: tuple[int, int]) -> None:
+    """F561. Pillow gives index 0 to the commoner of the two."""
+    np.save("x.npy", INDICES)
+    for i, region in enumerate(regions):
+        canvas = np.zeros((12, 4), np.uint8)
+        canvas[:region, 3] = 255
+        Image.fromarray(canvas.reshape(3, 4, 4)).quantize().save(f"{i}.png")
+    with pytest.raises(tallyboard.SetupError, match="palette") if max(regions) > 6 else nullcontext():
+        patients.convert(pd.DataFrame({"x": "x.npy", "y": ["0.png", "1.png"]}), "out", ["x"], {"y": "x"})
+
+
 def test_a_palette_that_would_invert_a_mask_is_refused() -> None:
     challenge(
         'inputs = [{ name = "x", shape = [3, 4] }]\ntargets = [{ label = "y", mask = { input = "x", axes = 2 } }]',
@@ -318,13 +330,15 @@ def labelled(*labels: Any) -> pd.DataFrame:
         (labelled("pulse", "temp").T, labelled("temp", "pressure").T, False),
         (labelled(220045, 220179), labelled(220179, 220210), False),
         (*(tuple(c for _, c in labelled(*order).items()) for order in [("pulse", "temp"), ("temp", "pulse")]), False),
-        (*(labelled("pulse", "temp").set_axis(kinds) for kinds in [["icu", "ward"], ["ward", "icu"]]), True),
+        (*(labelled("pulse", "temp").set_axis(kinds) for kinds in [["icu", "ward"], ["ward", "icu"]]), False),
+        (*(labelled(*ids).set_axis(["before", "after"]) for ids in [(220045, 220179), (220179, 220045)]), False),
+        (*(labelled("day1", "day2").set_axis(rows) for rows in [["pulse", "temp"], ["temp", "pressure"]]), False),
         (*(labelled("pulse", "temp").set_axis(kinds) for kinds in [["icu", "icu"], ["visit 2", "visit 3"]]), True),
         (labelled("01/02/2020", "02/02/2020").T, labelled("02/02/2020", "03/02/2020").T, True),
     ],
 )
 def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
-    """F424, F515, F516"""
+    """F424, F515, F516, F560"""
     table = pd.DataFrame([{"x": first}, {"x": second}])
     if is_alike:
         patients.convert(table, tmp_path / "out", ["x"])

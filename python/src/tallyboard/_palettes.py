@@ -43,7 +43,7 @@ def of(image: Any) -> Palette | None:
     if all(shown[i] == (i, i, i) and entries[i, 3] == 255 for i in used):
         return None
     spare = {i for i, colour in shown.items() if colour not in (_BLACK, (255, 255, 255), (i, i, i))} - used
-    return Palette(frozenset((i, shown[i]) for i in used | spare), bool(spare))
+    return Palette(frozenset((i, (*shown[i], int(entries[i, 3]))) for i in used | spare), bool(spare))
 
 
 def show_only_background(palettes: Collection[Palette], column: str) -> bool:
@@ -53,7 +53,7 @@ def show_only_background(palettes: Collection[Palette], column: str) -> bool:
     if len(colours) == len(entries):
         if not palettes or any(palette.is_chosen for palette in palettes):
             return False
-        if colours.get(0) == _BLACK and len(colours) <= 2:
+        if colours.get(0, ())[:3] == _BLACK and len(colours) <= 2:
             return len(colours) == 2
     raise SetupError(
         f"column {column}: the masks' palettes may have been fitted to their colours, so their indices do not tell "

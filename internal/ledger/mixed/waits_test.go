@@ -26,6 +26,7 @@ func TestNoTallyWaitsWhileASafeCohortExists(t *testing.T) {
 	playAll(t, kind{anySafeSum: true}, 0, []uint64{22, 56})
 	playAll(t, kind{anySafeSum: true, lasting: true}, 0, []uint64{16, 838408788690})
 	playAll(t, kind{anySafeSum: true, shared: true}, 0, []uint64{458977141318})
+	playAll(t, kind{anySafeSum: true, shared: true, shortlist: true}, 0, []uint64{11}) // a board stays split, and a team is not ranked by its best
 }
 
 // maxAdvice is how often in a row a status may ask for something more.

@@ -45,8 +45,9 @@ func (s *Score) addErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire
 	if s.Privacy.Sigma != newest.Privacy.Sigma {
 		s.Errata.Add("sigma", fmt.Sprintf("it is really up to %.1f", newest.Privacy.Sigma))
 	}
-	for name, stated := range s.Withdrawals.byOne() {
-		if bound := newest.Withdrawals.byOne()[name]; bound > greaterBound*stated {
+	for name, bound := range newest.Withdrawals.byOne() {
+		// An older comparison states none.
+		if stated, isStated := s.Withdrawals.byOne()[name]; (isStated || s.Comparison != nil) && bound > greaterBound*stated {
 			s.Errata.Add(name, fmt.Sprintf("one hospital's withdrawals could move it by %.4f", roundedUp(bound)))
 		}
 	}

@@ -78,6 +78,17 @@ func TestAnOlderComparisonSaysIfItsIntervalIsTooNarrow(t *testing.T) {
 	}
 }
 
+// F562. Without proofs of inference, nothing else gives it a bound.
+func TestAnOlderComparisonSaysWhatOneHospitalsWithdrawalsCouldDo(t *testing.T) {
+	const records = 5000
+	noise := trialNoises[slices.IndexFunc(trialNoises, func(n trialNoise) bool { return n.terms.GetWithdrawals() > 0 })]
+	p, random := populationOf(cohortKinds()[0], noise, true, records), rand.New(rand.NewPCG(8, 8))
+	old := p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(row *wire.Row) { row.Figures = 2 })
+	if !strings.Contains(old.Errata["accuracy"], "one hospital's withdrawals") {
+		t.Errorf("its errata are %v", old.Errata)
+	}
+}
+
 // F482: only the figures themselves had errata.
 func TestAnOlderScoreHasErrataOfItsPointsClassesAndBaselines(t *testing.T) {
 	const records = 6000

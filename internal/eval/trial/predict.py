@@ -1,6 +1,6 @@
 """Runs a model for python.go. The input is the file and then calls: a count of records, and each of the model's inputs as float32.
 
-The file and each call get a byte, which is 1 for success. A call's is followed by the size and the bytes of each output.
+It greets first. The file and each call get a byte, which is 1 for success. A call's is followed by the size and the bytes of each output.
 """
 
 import sys
@@ -9,25 +9,30 @@ sys.path = [folder for folder in sys.path if folder]  # so that no file in the w
 
 import json
 import math
+import os
+
+replies = os.fdopen(os.dup(1), "wb")
+os.dup2(2, 1)  # so that nothing that is printed passes for a reply
 
 import numpy as np
 import onnxruntime
 
 TYPES = {"tensor(float)": "f4", "tensor(double)": "f8", "tensor(int32)": "i4", "tensor(int64)": "i8", "tensor(bool)": "?"}
 
+
+def answer(reply: bytes) -> None:
+    replies.write(reply)
+    replies.flush()
+
+
 terms, read = json.loads(sys.argv[1]), sys.stdin.buffer.read
+answer(terms["greeting"].encode())
 options = onnxruntime.SessionOptions()  # as at a hospital: see ort.NewOptions
 options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
 options.add_session_config_entry("session.disable_prepacking", "1")
 options.add_session_config_entry("session.set_denormal_as_zero", "0" if terms["is_unguarded"] else "1")
 session = onnxruntime.InferenceSession(read(terms["size"]), options, providers=["CPUExecutionProvider"])
 types = {given.name: TYPES[given.type] for given in session.get_inputs()}
-
-
-def answer(reply: bytes) -> None:
-    sys.stdout.buffer.write(reply)
-    sys.stdout.buffer.flush()
-
 
 answer(b"\1")
 while count := read(4):

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"os/exec"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -19,6 +20,9 @@ import (
 
 //go:embed predict.py
 var predictScript string
+
+// greeting parts the script's replies from whatever Python, or a wrapper of it, has printed before.
+const greeting = "predict.py is ready\n"
 
 // A python is a run of predict.py, which has loaded a model. It answers one call at a time.
 type python struct {
@@ -40,7 +44,7 @@ func startPython(ctx context.Context, program string, m *model.Model) (*python, 
 		}
 		inputs = append(inputs, map[string]any{"name": in.Name, "sides": sides})
 	}
-	terms, err := json.Marshal(map[string]any{"size": len(m.Runnable()), "is_unguarded": m.IsUnguarded(), "inputs": inputs, "outputs": m.Outputs.Names()})
+	terms, err := json.Marshal(map[string]any{"greeting": greeting, "size": len(m.Runnable()), "is_unguarded": m.IsUnguarded(), "inputs": inputs, "outputs": m.Outputs.Names()})
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +58,14 @@ func startPython(ctx context.Context, program string, m *model.Model) (*python, 
 		return nil, err
 	}
 	p.to, p.from = bufio.NewWriter(to), bufio.NewReader(from)
-	_, _ = p.to.Write(m.Runnable()) // the flush has its error
-	if _, err := p.await(); err != nil {
+	for line := ""; err == nil && !strings.HasSuffix(line, greeting); {
+		line, err = p.from.ReadString('\n')
+	}
+	if err == nil {
+		_, _ = p.to.Write(m.Runnable()) // the flush has its error
+		_, err = p.await()
+	}
+	if err != nil {
 		p.close()
 		return nil, err
 	}

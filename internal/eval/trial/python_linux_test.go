@@ -40,6 +40,9 @@ targets = [{ label = "stay", min = 0, max = 1000 }, { label = "lesion", mask = {
 	writeArray("p1.npy", "<f4", "3,", []float32{1, 2, 3})
 	writeArray("p2.npy", "<f4", "1,", []float32{4})
 	writeArray("c.npy", "<i8", "2,", []int64{5, 7})
+	// F570: this Python prints as it starts.
+	write("sitecustomize.py", []byte("print('Welcome', flush=True)\nprint('\\1 unflushed')\n"))
+	t.Setenv("PYTHONPATH", folder)
 	schema := challenge.Schema(spec)
 	schema.Scratch = t.TempDir()
 	set := must(records.LoadUnlabelled(folder, schema))

@@ -85,3 +85,12 @@ def test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance(team
         _agreement._require_no_lost_word(fitted, terms, [sample])
         assert predict.call_count <= (seed + 1) * (len(others) + 1)
     assert predict.called
+
+
+@pytest.mark.xfail(reason="F571")
+def test_many_misspelt_codes_are_refused_beside_a_small_sample(team: Any) -> None:
+    terms, sample = team.challenge(), drawn(100, 0)
+    sample["label"] = np.array(terms.targets[0].classes)[sample.label]
+    fitted = Fitted(fitted_on({code: f"code {code[:4]}" for code in CODES[1:41]}), terms)
+    with pytest.raises(tallyboard.ConversionError):
+        _agreement._require_no_lost_word(fitted, terms, [sample])

@@ -1,0 +1,19 @@
+# F571: a small or shuffled sample cannot show every mistake of a team's
+
+**Status:** open
+
+**Found by:** measuring what the fixes of F422, F514 and F517 leave.
+
+## How it showed
+- A model that spells many rare codes in its own way passes beside a sample with only a few records of each, with a warning.
+- Two neighbouring classes that are swapped pass on 200 records, and are stopped from 500.
+- Risks that are not the model's can pass beside a shuffled sample. Those that did cost up to 0.09 of AUROC, and once 0.23.
+
+## Cause
+Each check rests on evidence from the sample, and must not refuse a sound model by chance.
+
+## Attempts
+Stricter forms refused sound models: see F281, F423 and F514.
+
+## Tests
+`test_many_misspelt_codes_are_refused_beside_a_small_sample`, which is marked. The other two cases have none.

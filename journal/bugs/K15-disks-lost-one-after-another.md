@@ -18,7 +18,7 @@ A member sends its nonce before anything else, and tells its peers to pass over 
 
 ## What stays
 If more than f disks are lost before a block holds any of their nonces, the ledger stops and says why, as promised. Going on by itself there is what lost scores in [L220](L220-a-survivor-out-of-reach.md).
-A member with no memory of its votes cannot tell that case from one in which it helped to decide a block that only a liar or an absent member holds. [F412](F412-a-snapshot-wastes-the-nonce.md) was the one delay that could still be removed.
+A member with no memory of its votes cannot tell that case from one in which it helped to decide a block that only a liar or an absent member holds. [F412](F412-a-snapshot-wastes-the-nonce.md) and [F540](F540-the-nonce-search-never-starts.md) were delays that could still be removed.
 The benchmark's checker counts a disk as back once its member and a quorum are up, so it can still fail such a run on a slow machine.
 
 ## Tests

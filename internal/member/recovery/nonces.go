@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -66,14 +67,16 @@ func (n *Nonces) resume(generation []byte, above uint64) search {
 	return n.search
 }
 
-// read takes the search on by one block, which a quorum has decided.
+// read looks into a block that a quorum has decided. The search moves to it if it is the next or holds a nonce, and so skips no block in vain.
 func (n *Nonces) read(decided *consensus.Proof) search {
 	held, _ := decided.Entries() // a quorum has unpacked it
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	isOwn := func(entry []byte) bool { return n.entries[string(entry)] }
 	// The keys of former members may have leaked.
-	n.search.height, n.search.found = decided.Height, !decided.ByFormer && slices.ContainsFunc(held, isOwn)
+	if found := !decided.ByFormer && slices.ContainsFunc(held, isOwn); found || decided.Height == n.search.height+1 {
+		n.search.height, n.search.found = decided.Height, found
+	}
 	return n.search
 }
 
@@ -81,9 +84,14 @@ func (n *Nonces) read(decided *consensus.Proof) search {
 // It reads the blocks of consensus, since the archive keeps no refused entry. Peers soon forget those, so it must not wait for a snapshot.
 func (r *Recovery) findNonce(ctx context.Context) uint64 {
 	generation := r.Replica.Generation()
-	s := r.Ticket.Nonces.resume(generation.ID(), max(generation.BaseHeight(), r.decided-min(r.decided, nonceLead)))
+	floor, reached := max(generation.BaseHeight(), r.decided-min(r.decided, nonceLead)), map[uint32]uint64{}
+	s := r.Ticket.Nonces.resume(generation.ID(), floor)
 	for s.begun && !s.found && wait.For(ctx, searchPause) {
+		before := s
 		s = r.searchOn(ctx, s)
+		if s == before && s.height < r.decided {
+			s = r.searchPastGaps(ctx, s, floor, reached)
+		}
 	}
 	if !s.found {
 		return 0
@@ -93,19 +101,9 @@ func (r *Recovery) findNonce(ctx context.Context) uint64 {
 
 // searchOn reads a page of blocks from each peer in turn.
 func (r *Recovery) searchOn(ctx context.Context, s search) search {
-	trust, err := r.trust()
-	if err != nil {
-		return s
-	}
 	for _, source := range r.sources() {
-		asking, cancel := context.WithTimeout(ctx, partTimeout)
-		page, _ := source.GetDecisions(asking, &wire.Moment{Height: s.height}) // the next may have them
-		cancel()
-		for _, decision := range page.GetDecisions() {
-			proof, err := consensus.Prove(trust, r.Replica.Generation(), decision, s.height)
-			if err != nil || proof.Height != s.height+1 {
-				break
-			}
+		proofs, _ := r.provenBlocks(ctx, source, s.height, s.height)
+		for _, proof := range proofs {
 			s = r.Ticket.Nonces.read(proof)
 			if s.found {
 				return s
@@ -113,6 +111,46 @@ func (r *Recovery) searchOn(ctx context.Context, s search) search {
 		}
 	}
 	return s
+}
+
+// searchPastGaps is for when no peer gives the next block, as none does that came from a later snapshot.
+// Each is read from a height of its own, which is kept in reached, so that none can take the search past a block that another has.
+func (r *Recovery) searchPastGaps(ctx context.Context, s search, floor uint64, reached map[uint32]uint64) search {
+	for _, source := range r.sources() {
+		proofs, last := r.provenBlocks(ctx, source, max(s.height, floor, reached[source.ID]), r.decided)
+		reached[source.ID] = last
+		for _, proof := range proofs {
+			s = r.Ticket.Nonces.read(proof)
+			if s.found {
+				return s
+			}
+		}
+	}
+	return s
+}
+
+// provenBlocks returns a peer's first page of blocks after a height, as far as a quorum has voted for them, and the height to go on from.
+// Up to skipTo, it skips those that the peer lacks.
+func (r *Recovery) provenBlocks(ctx context.Context, source mesh.Source, after, skipTo uint64) (proofs []*consensus.Proof, last uint64) {
+	trust, err := r.trust()
+	if err != nil {
+		return nil, after
+	}
+	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	page, err := source.GetDecisions(ctx, &wire.Moment{Height: after})
+	for err == nil && len(page.GetDecisions()) == 0 && after < skipTo {
+		after++
+		page, err = source.GetDecisions(ctx, &wire.Moment{Height: after})
+	}
+	for _, decision := range page.GetDecisions() {
+		proof, err := consensus.Prove(trust, r.Replica.Generation(), decision, after)
+		if err != nil || proof.Height != after+1 {
+			break
+		}
+		proofs, after = append(proofs, proof), proof.Height
+	}
+	return proofs, after
 }
 
 // seekNonceDuring runs [Recovery.findNonce] beside other work, for a later stage or start to go on from.

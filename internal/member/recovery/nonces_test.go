@@ -143,6 +143,96 @@ func TestANonceIsFoundWhileASnapshotIsFetched(t *testing.T) {
 	})
 }
 
+// unlike are distant deciders that each have their own blocks.
+type unlike struct {
+	Peers
+	each []deciders
+}
+
+func (u unlike) Sources(roster *wire.Roster) []mesh.Source {
+	sources := u.Peers.Sources(roster)
+	for i := range sources {
+		sources[i].RecoveryServiceClient = distant{decider{sources[i].RecoveryServiceClient, u.each[i]}}
+	}
+	return sources
+}
+
+// A distant peer cannot be asked for every height within one [partTimeout].
+type distant struct{ decider }
+
+func (d distant) GetDecisions(ctx context.Context, after *wire.Moment) (*wire.Decisions, error) {
+	if !wait.For(ctx, 200*time.Millisecond) {
+		return nil, ctx.Err()
+	}
+	return d.decider.GetDecisions(ctx, after)
+}
+
+// F540. A peer that came from a snapshot has no blocks of consensus below it.
+func TestANonceIsFoundAboveBlocksThatNoPeerHas(t *testing.T) {
+	const ledgerAt, oldest = 100, 100 - nonceLead + 1
+	type span struct{ first, last uint64 }
+	for name, test := range map[string]struct {
+		peers        [3]span
+		heldAt, want uint64
+		forged       bool
+	}{
+		"all came from snapshots":          {peers: [3]span{{95, 101}, {98, 101}}, heldAt: 100, want: 100},
+		"its block came after the start":   {peers: [3]span{{101, 102}}, heldAt: 102, want: 102},
+		"the first peer begins above it":   {peers: [3]span{{99, 101}, {97, 101}}, heldAt: 97, want: 97},
+		"one has only the older blocks":    {peers: [3]span{{oldest, oldest + 1}, {99, 101}}, heldAt: 100, want: 100},
+		"no block holds it":                {peers: [3]span{{99, 101}, {99, 101}}},
+		"peers forge a block that does so": {peers: [3]span{{99, 101}, {100, 101}}, heldAt: 100, forged: true},
+	} {
+		c := lt.New(4)
+		s, nonce := startIn(t, decided(t, c), t.TempDir()), newNonce(c)
+		s.decided = ledgerAt
+		s.Ticket.Nonces.Add(nonce)
+		peers := unlike{Peers: s.peers}
+		for _, has := range test.peers {
+			peer := deciders{blocks: map[uint64]*wire.Decision{}}
+			for height := max(has.first, 1); height <= has.last; height++ {
+				peer.decide(t, c, height, newNonce(c))
+			}
+			if another := peer.blocks[test.heldAt]; another != nil {
+				peer.decide(t, c, test.heldAt, nonce)
+				if test.forged {
+					peer.blocks[test.heldAt].Commit = another.Commit
+				}
+			}
+			peers.each = append(peers.each, peer)
+		}
+		s.Peers = peers
+		if height := s.findsWithinAMinute(t); height != test.want {
+			t.Errorf("%s: it has its nonce at %d, and not %d", name, height, test.want)
+		}
+	}
+}
+
+// F540. The one peer that has the nonce's block gives it only after the others have shown later ones.
+func TestLaterBlocksDoNotTakeTheSearchPastANonce(t *testing.T) {
+	const ledgerAt, heldAt = 100, 100 - nonceLead + 1
+	c := lt.New(4)
+	s, nonce := startIn(t, decided(t, c), t.TempDir()), newNonce(c)
+	peers := deciders{s.peers, map[uint64]*wire.Decision{}}
+	s.Peers, s.decided = peers, ledgerAt
+	s.Ticket.Nonces.Add(nonce)
+	peers.decide(t, c, ledgerAt)
+	before := s.findsWithinAMinute(t)
+	peers.decide(t, c, heldAt, nonce)
+	if after := s.findsWithinAMinute(t); before != 0 || after != heldAt {
+		t.Errorf("it has its nonce at %d and then at %d, and not at 0 and then at %d", before, after, heldAt)
+	}
+}
+
+func (s *testStart) findsWithinAMinute(t *testing.T) (height uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		minute, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		height = s.findNonce(minute)
+	})
+	return height
+}
+
 // K15. Two of four members lose their disks before a block holds a nonce of either. Both are up again, and so are the two that lost nothing.
 func TestTheLedgerOutlivesDisksThatAreLostWithinOneBlock(t *testing.T) {
 	if bugtest.StillOpen(t, "K15") {

@@ -57,9 +57,14 @@ func Stalled(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
 	return duty.Barred || leaseOfDuty(duty).hasRunOut(leaseMs(duty.Panel, spec), faulty)
 }
 
+// isAway reports whether no work is coming from a hospital on a panel for now. Only a final waits for it all the same.
+func isAway(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
+	return isSilent(hospital, spec, faulty) || duty.Retired
+}
+
 // Absent reports whether tallies on a panel have stopped waiting for a hospital.
 func Absent(hospital *wire.Hospital, duty *wire.Duty, spec *wire.ChallengeSpec, faulty int) bool {
-	return ((isSilent(hospital, spec, faulty) || duty.Retired) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
+	return (isAway(hospital, duty, spec, faulty) && !isFinal(duty.Panel)) || hospital.Revoked || Stalled(duty, spec, faulty)
 }
 
 func (s *step) absent(hospital *wire.Hospital, duty *wire.Duty) bool {

@@ -87,7 +87,7 @@ def test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance(team
     assert predict.called
 
 
-@pytest.mark.xfail(reason="F571")
+@pytest.mark.xfail(reason="F580")
 def test_many_misspelt_codes_are_refused_beside_a_small_sample(team: Any) -> None:
     terms, sample = team.challenge(), drawn(100, 0)
     sample["label"] = np.array(terms.targets[0].classes)[sample.label]

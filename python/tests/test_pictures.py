@@ -348,7 +348,7 @@ def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike:
             patients.convert(table, tmp_path / "out", ["x"])
 
 
-@pytest.mark.xfail(reason="F572")
+@pytest.mark.xfail(reason="F581")
 def test_rows_that_are_item_ids_keep_their_order(tmp_path: Path) -> None:
     table = pd.DataFrame([{"x": labelled(220045, 220179).T}, {"x": labelled(220179, 220045).T}])
     with pytest.raises(tallyboard.SetupError):

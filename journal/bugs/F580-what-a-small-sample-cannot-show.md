@@ -1,4 +1,4 @@
-# F571: a small or shuffled sample cannot show every mistake of a team's
+# F580: a small or shuffled sample cannot show every mistake of a team's
 
 **Status:** open
 

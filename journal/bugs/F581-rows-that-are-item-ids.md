@@ -1,4 +1,4 @@
-# F572: the converter takes rows that are item ids for steps
+# F581: the converter takes rows that are item ids for steps
 
 **Status:** open
 

@@ -34,8 +34,10 @@ func misnumbered(layout counts.Layout, rows []int, own answers, t int) error {
 		}
 	}
 	truths := everyNth(rows, t, len(layout.Tables))
-	for _, scores := range [][][]float64{byRisk, byClass} {
-		class, output, found := betterNumbering(truths, scores)
+	for i, scores := range [][][]float64{byRisk, byClass} {
+		class, output, found := betterNumbering(truths, scores, func(outputs []int) bool {
+			return i == 0 || len(scores) == 2 || beyondAShift(truths, mine.classes, outputs)
+		})
 		if !found && len(scores) > 2 {
 			class, output, found = reversedPair(truths, mine.classes, scores)
 		}
@@ -48,8 +50,8 @@ func misnumbered(layout counts.Layout, rows []int, own answers, t int) error {
 }
 
 // betterNumbering swaps two classes' outputs at a time, the best first. If that comes to an order in which every class
-// that has moved gains, and they gain clearly and beyond chance, it returns one of them and the output that fits it.
-func betterNumbering(truths []int, scores [][]float64) (class, output int, found bool) {
+// that has moved gains, and they gain clearly and beyond chance, and which stands, it returns one of them and the output that fits it.
+func betterNumbering(truths []int, scores [][]float64, stands func(outputs []int) bool) (class, output int, found bool) {
 	auroc, errs := aurocsOf(truths, scores)
 	outputs := make([]int, len(auroc))
 	for c := range outputs {
@@ -77,11 +79,33 @@ func betterNumbering(truths []int, scores [][]float64) (class, output int, found
 				class, output = c, o
 			}
 		}
-		if moved := float64(len(gains)); moved > 0 && slices.Min(gains) > 0 && total > clearGain*moved && inErrors > confirming*moved {
+		if moved := float64(len(gains)); moved > 0 && slices.Min(gains) > 0 && total > clearGain*moved && inErrors > confirming*moved && stands(outputs) {
 			return class, output, true
 		}
 	}
 	return 0, 0, false
+}
+
+// beyondAShift reports whether the labels favour this order of outputs in a way that no shift along graded classes explains.
+// However weights shift a sound model's labels, no order has a greater product of the counts of right labels than its own.
+func beyondAShift(truths, labels, outputs []int) bool {
+	own, other := make([]float64, len(outputs)), make([]float64, len(outputs))
+	for r, truth := range truths {
+		own[truth] += one(labels[r] == truth)
+		other[truth] += one(labels[r] == outputs[truth])
+	}
+	var logOdds, variance float64
+	for class, output := range outputs {
+		if output == class {
+			continue
+		}
+		if other[class] == 0 {
+			return false
+		}
+		logOdds += math.Log((other[class] + 0.5) / (own[class] + 0.5))
+		variance += 1/(other[class]+0.5) + 1/(own[class]+0.5)
+	}
+	return logOdds > supporting*math.Sqrt(variance)
 }
 
 // aurocsOf returns each output's AUROC for each class, by class, and the standard error of a useless output's there.

@@ -95,3 +95,33 @@ func TestWeightedClassesInOrderPassOnAnySample(t *testing.T) {
 		}
 	}
 }
+
+// Weights that grow with the grade move labels up by one, so that a class is best marked by its neighbour's label.
+func TestGradesWhoseLabelsAreShiftedPass(t *testing.T) {
+	for _, cuts := range [][]float64{{-0.75, -0.35, 0, 0.35, 0.75}, {-0.4, -0.2, 0, 0.2, 0.4}, {0.5, 1, 1.3, 1.6}} {
+		for seed := range uint64(12) {
+			base, noise, places := float64(2+seed%4), []float64{0.3, 0.5, 0.7}[seed/4], []int{0, 1, 2, 3, 4, 5}[:len(cuts)+1]
+			layout, rows, own := graded(seed, 8, 10000, noise, cuts, places)
+			for first := 0; first < len(rows); first += len(layout.Tables) {
+				risks, sum := own.risks[first+1:][:len(places)], float32(0)
+				for class := range risks {
+					risks[class] *= float32(math.Pow(base, float64(class)))
+					sum += risks[class]
+				}
+				for class := range risks {
+					risks[class] /= sum
+				}
+				own.classes[first] = slices.Index(risks, slices.Max(risks))
+			}
+			if err := misordered(layout, rows, own); err != nil {
+				t.Errorf("cuts %v, seed %d: %v", cuts, seed, err)
+			}
+		}
+	}
+}
+
+func TestAPerfectModelsLabelsInACycleAreNoticed(t *testing.T) {
+	if err := misordered(graded(1, 0, 60, 0.01, []float64{-0.5, 0.5}, []int{1, 2, 0})); !strings.Contains(fmt.Sprint(err), "in another order") {
+		t.Errorf("got %v", err)
+	}
+}

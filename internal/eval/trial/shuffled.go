@@ -61,7 +61,7 @@ func mayBeShuffled(layout counts.Layout, sample *records.Set, t int, outputs []f
 	if rows := sample.Rows(); rows != nil && areRelated(rankedTruths(layout, rows, t), centredRanks(widen(outputs))) {
 		return false
 	}
-	columns, alone := make([][]float64, min(width, mostColumns)), 0
+	columns := make([][]float64, min(width, mostColumns))
 	for c := range columns {
 		values := widen(everyNth(sample.Features, c*width/len(columns), width))
 		for i, value := range values {
@@ -71,12 +71,28 @@ func mayBeShuffled(layout counts.Layout, sample *records.Set, t int, outputs []f
 		}
 		columns[c] = centredRanks(values)
 	}
+	var alone, correlated int
 	for c, column := range columns {
-		if !slices.ContainsFunc(slices.Concat(columns[:c], columns[c+1:]), func(other []float64) bool { return areRelated(column, other) }) {
+		partners := slices.DeleteFunc(slices.Concat(columns[:c], columns[c+1:]), func(other []float64) bool { return !areRelated(column, other) })
+		if len(partners) == 0 {
 			alone++
+		} else if slices.ContainsFunc(partners, func(other []float64) bool { return areHighTogether(column, other) }) {
+			correlated++
 		}
 	}
-	return 2*alone >= len(columns)
+	return alone >= correlated
+}
+
+// areHighTogether takes two columns' centred ranks. It is false for the one-hot columns of one category,
+// which a shuffle may move as one, so that their correlation shows nothing.
+func areHighTogether(a, b []float64) bool {
+	leastA, leastB := slices.Min(a), slices.Min(b)
+	for r := range a {
+		if a[r] > leastA && b[r] > leastB {
+			return true
+		}
+	}
+	return false
 }
 
 // stretched returns one table's answers, so many times as far from one value as they were from another. Risks move as logits.

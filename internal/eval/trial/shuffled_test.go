@@ -88,3 +88,24 @@ func TestWholeRecordsAreNotTakenForShuffledOnes(t *testing.T) {
 		t.Error("labels that the outputs predict showed nothing")
 	}
 }
+
+// F571. A shuffle of each variable keeps a category's columns together.
+func TestOneHotColumnsDoNotShowThatRecordsAreWhole(t *testing.T) {
+	spec, rng := defaultTerms(128, "now", "before"), rand.New(rand.NewPCG(1, 2))
+	layout := counts.Layout{Tables: target.Tables(spec.Targets)}
+	for _, isShuffled := range []bool{false, true} {
+		set, risks := rises(spec, rng, 1000)
+		if isShuffled {
+			shuffleColumns(set, rng)
+		}
+		wide := &records.Set{Schema: challenge.Schema(defaultTerms(128, "now", "before", "ward_0", "ward_1", "ward_2"))}
+		for r := range set.Len() {
+			wards := make([]float32, 3)
+			wards[rng.IntN(3)] = 1
+			wide.Features = append(append(wide.Features, set.Row(r)...), wards...)
+		}
+		if got := mayBeShuffled(layout, wide, 0, risks); got != isShuffled {
+			t.Errorf("shuffled is %v, and got %v", isShuffled, got)
+		}
+	}
+}

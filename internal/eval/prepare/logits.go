@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -59,25 +57,6 @@ func (m *Model) CheckSpread(given, onSample []float32) error {
 		}
 	}
 	return nil
-}
-
-// CheckRisksOn is [Model.CheckRisks] on what the integer model, if there is one, makes of some records. It needs no runtime.
-func (m *Model) CheckRisksOn(set *records.Set) error {
-	if m.Integer == nil {
-		return nil
-	}
-	features, err := challenge.Integers(m.Spec, set)
-	if err != nil {
-		return err
-	}
-	var predictions []float32
-	tables := target.Tables(m.Spec.Targets)
-	for i, output := range m.Unheld(features) {
-		if tables[i%len(tables)].HasBins() {
-			predictions = append(predictions, output)
-		}
-	}
-	return m.CheckRisks(predictions)
 }
 
 // Unheld returns the integer model's output in each table, one record after another, before any is held between 0 and 1.

@@ -12,13 +12,20 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// F511. The slight line leaves 0 to 1 on a tenth of the records, which costs it next to nothing.
+// F511 and F572. The slight line leaves 0 to 1 on a tenth of the records, which costs it next to nothing.
 func TestARawLogitIsStoppedWithNoRuntimeWhateverItsRisks(t *testing.T) {
 	t.Setenv(PythonVariable, os.DevNull)
-	spec := must((&challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "died", Classes: []string{"no", "yes"},
-		Noise: challenge.NoNoise(), Inference: challenge.InferenceOff}).Spec())
+	t.Run("unproved", func(t *testing.T) {
+		stopsOnlyARawLogit(t, must((&challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "died", Classes: []string{"no", "yes"},
+			Noise: challenge.NoNoise(), Inference: challenge.InferenceOff}).Spec()))
+	})
+	t.Run("proved", func(t *testing.T) { stopsOnlyARawLogit(t, defaultTerms(128, "x")) })
+}
+
+func stopsOnlyARawLogit(t *testing.T, spec *wire.ChallengeSpec) {
 	for name, c := range map[string]struct {
 		weight, bias float32
 		last         string

@@ -220,4 +220,5 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [gossip-round-a-cut](2027-01-09-gossip-round-a-cut.md) | how members certify and decrypt while links among them are cut |
 | [contradictions](2027-01-09-contradictions.md) | where the promises and the pages disagreed, and how each case was settled |
 | [tests-that-failed-once](2027-01-09-tests-that-failed-once.md) | what each said, and what is known of its cause |
+| [the-scripts-again](2027-01-09-the-scripts-again.md) | which of the known bugs' scripts hold, and why six give no verdict |
 | [not-yet-reproduced](2027-01-09-not-yet-reproduced.md) | faults and eased checks that are known only from reading, and leads |

@@ -72,7 +72,7 @@ def test_the_operators_that_pytorch_exports(digits: Consortium) -> None:
     outputs: Any = ReferenceEvaluator(model).run(None, {"x": IMAGES[TEST]})
     predicted = outputs[0].argmax(axis=1)
     assert len(set(predicted)) > 2, "so few classes would hide a wrong answer"
-    score = digits.teams[0].submit(model)
+    score = digits.teams[0].submit(model, force=True)  # its random weights fit the classes better in another order
     assert score.matrix.to_numpy().tolist() == digits.matrix(predicted)
     assert score.inference_proved and score.inference_checked
 

@@ -11,11 +11,11 @@
 Zero stood for a setting that was left out, and a time's grid comes from the sample alone.
 
 ## Fix
-Those zeros are refused, and so is a `max` that the sample's times pass. [F536](F536-a-max-that-only-hospitals-pass.md) is what is left.
+Those zeros are refused, and so is a time's `max` in a new challenge ([F536](F536-a-max-that-only-hospitals-pass.md)).
 Both releases' `up` had itself written `delta = 0`, so the refusal kept its folders from opening, as `e2e.TestUpFinishesWhatVersion1HadBegun` showed. It now takes that setting out of its own files.
 
 ## Cost
 **Upgrade:** leave those settings out of a challenge's file, which gives the terms that it had.
 
 ## Tests
-The new cases in `noise_test.go`, and `challenge.TestAMaxThatTheTimesPassIsNotIgnored`. They have not been run without the fix.
+The new cases in `noise_test.go`, which have not been run without the fix, and F536's.

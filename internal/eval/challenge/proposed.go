@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func ReadProposed(path string) (_ *Proposed, err error) {
 	}
 	p.Spec, err = p.File.Spec()
 	if err == nil {
-		err = CheckAdmissible(p.Spec)
+		err = cmp.Or(CheckAdmissible(p.Spec), p.File.CheckNew())
 	}
 	if err == nil && p.File.Sample != "" {
 		p.Sample, err = os.ReadFile(p.File.Sample)

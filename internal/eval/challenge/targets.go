@@ -208,8 +208,6 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	case len(ofEvents) < fewestEvents:
 		return fmt.Errorf("give a sample with at least %d events, from which the intervals of time are chosen; or give grid, the ends of 8 or more "+
 			"intervals in which you expect about equal shares of the events. The longest time alone does not say where those are", fewestEvents)
-	case slices.Max(values) > most:
-		return fmt.Errorf("the sample has times beyond max = %v, which censors nothing; leave it out, or have the sample and the hospitals censor their records there", most)
 	default:
 		made.Grid = grid.OfTimes(ofEvents, steps)
 	}
@@ -227,6 +225,18 @@ func CheckAdmissible(spec *wire.ChallengeSpec) error {
 		}
 		if target.TypeOf(t) == target.Numeric && t.ErrorScale == nil {
 			return fmt.Errorf("the target %q: clipped = %t is only for a challenge from version 1; leave it out", t.Label, t.Clipped)
+		}
+	}
+	return nil
+}
+
+// CheckNew refuses, in the file of a new challenge, a setting that is not among the terms and so would be ignored.
+// [File.Spec] lets it pass, since the file of a challenge that an earlier version admitted may have it.
+func (f *File) CheckNew() error {
+	for _, t := range f.Targets {
+		if t.Event != "" && t.Max != nil {
+			return fmt.Errorf("the target %q: max = %v censors nothing, so leave it out, which gives the same terms. "+
+				"For a shorter follow-up, have the sample and the hospitals censor their records there", t.Label, *t.Max)
 		}
 	}
 	return nil

@@ -186,11 +186,29 @@ func TestANumbersErrorsAreCountedWhereverAScoreHasRoom(t *testing.T) {
 	}
 }
 
-func TestAMaxThatTheTimesPassIsNotIgnored(t *testing.T) {
-	for most, isRefused := range map[int]bool{365: true, 9802: false} {
-		_, err := specEndingIn(t, fmt.Sprintf("sample = 'sample.csv'\ntargets = [{ label = 'days', event = 'died', max = %d }]", most))
-		if (err != nil) != isRefused {
-			t.Errorf("max = %d gives %v", most, err)
+// F341, F536. The sample's longest time is 9802.
+func TestATimesMaxIsRefusedOnlyInANewChallenge(t *testing.T) {
+	const terms = "noise = 'off'\nsample = 'sample.csv'\ntargets = [{ label = 'x2', min = 0, max = 9 }, { label = 'days', event = 'died'%s }]"
+	sample := "x,x2,days,died\n"
+	for i := range 100 {
+		sample += fmt.Sprintf("%d,%d,%d,%d\n", i, i%9, 1+i*i, i%2)
+	}
+	dir := t.TempDir()
+	writeIn(t, dir, "sample.csv", sample)
+	fileWith := func(setting string) string {
+		return writeIn(t, dir, "c.toml", fmt.Sprintf("name = 'c'\norganiser_key = '%064d'\nfeatures = ['x']\n"+terms, 0, setting))
+	}
+	without, err := ReadProposed(fileWith(""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, most := range []int{365, 9802, 20000} {
+		path := fileWith(fmt.Sprint(", max = ", most))
+		if _, err := ReadProposed(path); !strings.Contains(fmt.Sprint(err), "censors nothing, so leave it out") {
+			t.Errorf("a new challenge with max = %d gives %v", most, err)
+		}
+		if spec, err := Read(path); err != nil || !proto.Equal(spec, without.Spec) {
+			t.Errorf("an admitted one with max = %d has other terms: %v", most, err)
 		}
 	}
 }

@@ -64,6 +64,9 @@ func ReadRehearsal(challengeFile, recordsFolder string) (*Rehearsal, error) {
 	}
 	file.SameRecordsAs = ""
 	r.spec, err = file.Spec()
+	if err == nil {
+		err = file.CheckNew()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", challengeFile, err)
 	}

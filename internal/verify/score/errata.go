@@ -45,11 +45,9 @@ func (s *Score) addErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire
 	if s.Privacy.Sigma != newest.Privacy.Sigma {
 		s.Errata.Add("sigma", fmt.Sprintf("it is really up to %.1f", newest.Privacy.Sigma))
 	}
-	for name, bound := range newest.Withdrawals.byOne() {
-		// An older comparison states none.
-		if stated, isStated := s.Withdrawals.byOne()[name]; (isStated || s.Comparison != nil) && bound > greaterBound*stated {
-			s.Errata.Add(name, fmt.Sprintf("one hospital's withdrawals could move it by %.4f", roundedUp(bound)))
-		}
+	if s.Withdrawals != nil {
+		s.correctWithdrawals("one hospital's", s.Withdrawals.OneCouldMove, newest.Withdrawals.OneCouldMove)
+		s.correctWithdrawals("all hospitals'", s.Withdrawals.allCouldMove, newest.Withdrawals.allCouldMove)
 	}
 	s.AllErrata = s.listErrata(Erratum{})
 	for i := range s.Subgroups {
@@ -62,6 +60,15 @@ func (s *Score) addErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire
 	}
 	s.Erratum = s.erratum()
 	return nil
+}
+
+// correctWithdrawals takes the bounds on somebody's withdrawals that the score states, and the newest. An older comparison states none.
+func (s *Score) correctWithdrawals(whose string, shown, newest map[string]float64) {
+	for name, bound := range newest {
+		if stated, isStated := shown[name]; (isStated || s.Comparison != nil) && bound > greaterBound*stated {
+			s.Errata.Add(name, fmt.Sprintf("%s withdrawals could move it by %.4f", whose, roundedUp(bound)))
+		}
+	}
 }
 
 // Cautions returns the score's warning and then its erratum, or is empty. Say this wherever the figures are shown.

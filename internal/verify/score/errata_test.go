@@ -89,6 +89,27 @@ func TestAnOlderComparisonSaysWhatOneHospitalsWithdrawalsCouldDo(t *testing.T) {
 	}
 }
 
+// F660: the words of its proof state that bound, and only the one on a single hospital was corrected.
+func TestAnOlderScoreSaysWhatAllHospitalsWithdrawalsCouldDo(t *testing.T) {
+	const records = 2000
+	kinds, noise := cohortKinds(), trialNoises[slices.IndexFunc(trialNoises, func(n trialNoise) bool { return n.terms.GetWithdrawals() > 0 })]
+	for _, c := range []struct {
+		kind              string
+		isPair, isInError bool
+	}{{"many events", false, true}, {"common", true, true}, {"common", false, false}} {
+		p := populationOf(kinds[slices.IndexFunc(kinds, func(k cohortKind) bool { return k.name == c.kind })], noise, c.isPair, records)
+		random := rand.New(rand.NewPCG(8, 8))
+		counted, added := p.countsOf(random.Perm(records)), p.noise(random)
+		scoreIn := func(figures uint32) *Score {
+			return p.scoreOf(records, counted, added, func(row *wire.Row) { row.Figures = figures })
+		}
+		_, bound, isStated := strings.Cut(strings.TrimSuffix(scoreIn(3).Proof.Words, "."), "all together by ")
+		if old := scoreIn(2); !isStated || strings.Contains(old.Erratum, "all hospitals' withdrawals could move it by "+bound) != c.isInError {
+			t.Errorf("%s: the bound would now be %q. The score says %q, with the erratum %q", c.kind, bound, old.Proof.Words, old.Erratum)
+		}
+	}
+}
+
 // F482: only the figures themselves had errata.
 func TestAnOlderScoreHasErrataOfItsPointsClassesAndBaselines(t *testing.T) {
 	const records = 6000

@@ -13,14 +13,8 @@ type Withdrawals struct {
 	// OneCouldMove is how far one hospital could move each figure by choosing which records to leave out.
 	// What all could do together is part of the score's CouldMove, if inference is proved.
 	OneCouldMove map[string]float64 `json:"one_hospital_could_move,omitempty"`
-}
 
-// byOne returns OneCouldMove, or nil if the terms allow no withdrawal.
-func (w *Withdrawals) byOne() map[string]float64 {
-	if w == nil {
-		return nil
-	}
-	return w.OneCouldMove
+	allCouldMove map[string]float64 // of the one figure for which the proof's words state that
 }
 
 // addWithdrawals completes a score that has its proof.
@@ -42,6 +36,7 @@ func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 	name, title := s.headline(spec)
 	one, found := w.OneCouldMove[name]
 	if all, foundToo := s.leewayOfMissing(w.InAll)[0][name]; found && foundToo {
+		w.allCouldMove = map[string]float64{name: all}
 		s.Proof.Words += fmt.Sprintf(" By choosing those, one hospital could move %s by %.4f, and all together by %.4f.", title, roundedUp(one), roundedUp(all))
 	}
 }

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -53,5 +54,25 @@ func TestAUselessModelCanHaveTheCountsOfAUsefulOne(t *testing.T) {
 	}
 	if !slices.Equal(counted[0], counted[1]) || truths[0] > 0 || truths[1] < 0.13 {
 		t.Errorf("the models have an R² of %.4f, and equal counts: %t", truths, slices.Equal(counted[0], counted[1]))
+	}
+}
+
+// This is why the truths' exact variance would not mend F284 either. Errors that lie in heaps are all rounded the same way in their columns.
+func TestAUselessModelsCountedSquaresCanBeUnderTheExactVariance(t *testing.T) {
+	const records = 3000
+	number, most := numberOn(grid.OfValues(nil, 64, 0, 200, 0), 0), 0.0
+	for apart := 26.0; apart < 27.1; apart += 0.1 {
+		drawn := 0
+		draw := func(r *rand.Rand) (p patient) {
+			drawn++
+			p.truth, p.by[0].values = 90+apart*float64(drawn%3-1), []float32{float32(90 + 0.02*r.NormFloat64())}
+			return p
+		}
+		p, random := populationOf(cohortKind{target: number, draw: draw}, trialNoises[0], false, records), rand.New(rand.NewPCG(1, 1))
+		rmse := *p.scoreOf(records, p.countsOf(random.Perm(records)), p.noise(random), func(*wire.Row) {}).Metrics.RMSE
+		most = max(most, 1-math.Pow(rmse/apart, 2)*3/2)
+	}
+	if most < 0.03 {
+		t.Errorf("over the exact variance, its R² would be at most %.4f", most)
 	}
 }

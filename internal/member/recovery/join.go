@@ -146,6 +146,7 @@ func (r *Recovery) joinAbove(height uint64) error {
 	if err := markIntact(r.Dir, r.Replica.DB, r.Replica.Generation().ID()); err != nil {
 		return err
 	}
+	r.Replica.Expect(height) // it may have signed a certificate for any block below, and not have run that yet
 	r.setIntact(true)
 	r.Log.Info("this member has joined the ledger", "height", height)
 	return nil

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,4 +73,19 @@ func TestAMemberSendsItsNonceBeforeItHasCaughtUp(t *testing.T) {
 			t.Error("it has joined without the blocks, or sends nothing until it has them")
 		}
 	})
+}
+
+// F681. It may have signed a certificate for any block below its nonce's, and forgotten that.
+func TestAMemberThatJoinsAheadOfItsBlocksConfirmsNoOlderRead(t *testing.T) {
+	m := decided(t, lt.New(4))
+	s, current, joinedAt := startIn(t, m, t.TempDir()), &wire.LastVotes{Height: m.At.Height}, m.At.Height+2
+	s.OrderNonce = func(context.Context) (uint64, bool) { return joinedAt, true }
+	lt.Must(0, s.hearFrom(current, current, current))
+	lt.Must(0, s.Join(s.life))
+	m.Replica.Pinged(1, &wire.ReadIndex{Nonce: 7})
+	sent, _ := m.Sent()
+	answer := sent[slices.IndexFunc(sent, func(message *wire.GossipMessage) bool { return message.GetPong() != nil })].GetPong()
+	if answer.Height != joinedAt {
+		t.Errorf("it has joined above %d, and answers a poll with %d", joinedAt, answer.Height)
+	}
 }

@@ -130,7 +130,7 @@ func (r *Recovery) searchPastGaps(ctx context.Context, s search, floor uint64, r
 }
 
 // provenBlocks returns a peer's first page of blocks after a height, as far as a quorum has voted for them, and the height to go on from.
-// Up to skipTo, it skips those that the peer lacks.
+// Up to skipTo, it skips those that the peer lacks, and those that cannot be proved, as none can that is older than the last two rosters.
 func (r *Recovery) provenBlocks(ctx context.Context, source mesh.Source, after, skipTo uint64) (proofs []*consensus.Proof, last uint64) {
 	trust, err := r.trust()
 	if err != nil {
@@ -138,19 +138,26 @@ func (r *Recovery) provenBlocks(ctx context.Context, source mesh.Source, after, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, partTimeout)
 	defer cancel()
-	page, err := source.GetDecisions(ctx, &wire.Moment{Height: after})
-	for err == nil && len(page.GetDecisions()) == 0 && after < skipTo {
-		after++
-		page, err = source.GetDecisions(ctx, &wire.Moment{Height: after})
-	}
-	for _, decision := range page.GetDecisions() {
-		proof, err := consensus.Prove(trust, r.Replica.Generation(), decision, after)
-		if err != nil || proof.Height != after+1 {
-			break
+	for {
+		page, err := source.GetDecisions(ctx, &wire.Moment{Height: after})
+		if err != nil {
+			return nil, after
 		}
-		proofs, after = append(proofs, proof), proof.Height
+		asked := after
+		for _, decision := range page.GetDecisions() {
+			proof, err := consensus.Prove(trust, r.Replica.Generation(), decision, after)
+			if err == nil && proof.Height == after+1 {
+				proofs = append(proofs, proof)
+			} else if after >= skipTo {
+				break
+			}
+			after++
+		}
+		if len(proofs) > 0 || asked >= skipTo {
+			return proofs, after
+		}
+		after = max(after, asked+1)
 	}
-	return proofs, after
 }
 
 // seekNonceDuring runs [Recovery.findNonce] beside other work, for a later stage or start to go on from.

@@ -247,3 +247,34 @@ func TestTheLedgerOutlivesDisksThatAreLostWithinOneBlock(t *testing.T) {
 		t.Error("all four members are up, and no block comes until operators sign a recovery")
 	}
 }
+
+// F680. A trust file proves no block of the members before the former ones.
+func TestANonceIsFoundAboveBlocksOfEarlierMembers(t *testing.T) {
+	const ledgerAt, firstChange = 5, 3
+	for name, test := range map[string]struct{ changes, heldAt, want uint64 }{
+		"one change":                     {changes: 1, heldAt: ledgerAt, want: ledgerAt},
+		"two changes":                    {changes: 2, heldAt: ledgerAt, want: ledgerAt},
+		"former members vouch for it":    {changes: 2, heldAt: firstChange},
+		"still earlier members do so":    {changes: 2, heldAt: firstChange - 1},
+		"its block came after the start": {changes: 2, heldAt: ledgerAt + 1, want: ledgerAt + 1},
+	} {
+		c := lt.New(4)
+		s, nonce := startIn(t, decided(t, c), t.TempDir()), newNonce(c)
+		peers := deciders{s.peers, map[uint64]*wire.Decision{}}
+		for height := uint64(1); height <= ledgerAt+1; height++ {
+			if height >= firstChange && height < firstChange+test.changes {
+				c.Change(c.Replacement(uint32(1+height-firstChange), uint32(4+height-firstChange)))
+			}
+			peers.decide(t, c, height)
+			if height == test.heldAt {
+				peers.decide(t, c, height, nonce)
+			}
+		}
+		s.member.CatchUp()
+		s.Peers, s.decided = peers, ledgerAt
+		s.Ticket.Nonces.Add(nonce)
+		if height := s.findsWithinAMinute(t); height != test.want {
+			t.Errorf("%s: it has its nonce at %d, and not %d", name, height, test.want)
+		}
+	}
+}

@@ -16,11 +16,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Decide makes a database look as if the founding members, whose keys these are, had just decided the block at a checkpoint, with any entries.
+// Decide makes a database look as if the members, whose keys these are, had just decided the block at a checkpoint, with any entries.
 func Decide(db *statedb.DB, trust *identity.Trust, keys []*identity.Key, at *wire.Checkpoint, entries ...[]byte) error {
 	doc, err := consensus.Genesis(trust, nil)
 	if err != nil {
 		return err
+	}
+	doc.Validators = nil
+	for _, key := range keys {
+		voter := ed25519.PrivKey(key.VoteKey()).PubKey()
+		doc.Validators = append(doc.Validators, types.GenesisValidator{Address: voter.Address(), PubKey: voter, Power: 1})
 	}
 	s, err := state.MakeGenesisState(doc)
 	if err != nil {

@@ -179,7 +179,7 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 			}
 		}
 		withdrawn, err = cfg.ReadWithdrawn()
-		err = errors.Join(err, k.registrar.noteRetired(k.listed))
+		err = errors.Join(err, k.registrar.memory.HeedSettings(k.configPath, k.listed))
 	}
 	if err != nil {
 		if k.mistake != err.Error() {

@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -206,5 +208,56 @@ func TestAMemoThatIsStillOnItsWayVoidsNoReportTrue(t *testing.T) {
 	k.ConfirmConsent()
 	if r.memory.IsRetired(k.listed[0], k.listed) {
 		t.Error("the challenge is retired again")
+	}
+}
+
+// An edit is one saving of the settings: their line on reporting, and the file's time in hours.
+type edit struct {
+	line string
+	hour int64
+}
+
+// reportsAfter has a node read each in turn.
+func reportsAfter(t *testing.T, edits ...edit) bool {
+	const text = northTop + "[[challenge]]\nname = 'sepsis'\ntraining.records = 't'\n"
+	k := keeperOf(t, lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", text))))
+	for _, e := range edits {
+		lt.Must(0, errors.Join(os.WriteFile(k.configPath, []byte(text+e.line), 0o600), os.Chtimes(k.configPath, time.Time{}, time.Unix(e.hour*3600, 0))))
+		k.ConfirmConsent()
+	}
+	return !k.registrar.memory.IsRetired(k.listed[0], k.listed)
+}
+
+const leaves, rejoins = "report = false\n", "report = true\n"
+
+// F682.
+func TestAReportTrueInOlderSettingsUndoesNoRetirement(t *testing.T) {
+	for name, c := range map[string]struct {
+		edits   []edit
+		reports bool
+	}{
+		"written afterwards":                 {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 3}}, true},
+		"files that all have one time":       {[]edit{{rejoins, 0}, {leaves, 0}, {rejoins, 0}}, true},
+		"restored":                           {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}}, false},
+		"restored after the line was gone":   {[]edit{{rejoins, 1}, {leaves, 2}, {"", 3}, {rejoins, 1}}, false},
+		"restored, and edited elsewhere":     {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}, {rejoins + "# a remark", 3}}, false},
+		"restored, taken out and written":    {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}, {"", 3}, {rejoins, 4}}, true},
+		"restored after it had joined again": {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 3}, {rejoins, 1}}, true},
+		"restored, and it never left":        {[]edit{{rejoins, 1}, {"", 2}, {rejoins, 1}}, true},
+		"left while the clock was ahead":     {[]edit{{leaves, 900}, {rejoins, 2}, {"", 3}, {rejoins, 4}}, true},
+	} {
+		if reportsAfter(t, c.edits...) != c.reports {
+			t.Errorf("%s: it reports: %t", name, !c.reports)
+		}
+	}
+}
+
+// F683. A plain cp gives the old settings a new time.
+func TestACopyOfOlderSettingsUndoesNoRetirement(t *testing.T) {
+	if bugtest.StillOpen(t, "F683") {
+		return
+	}
+	if reportsAfter(t, edit{rejoins, 1}, edit{leaves, 2}, edit{rejoins, 3}) {
+		t.Error("it reports on a challenge that it has left")
 	}
 }

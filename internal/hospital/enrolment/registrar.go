@@ -2,7 +2,6 @@ package enrolment
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -70,7 +69,7 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
 	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
 	r.draft = draft{withdrawn: withdrawn, replaces: cfg.WithdrawnReplaces}.telling(listed)
-	if err := r.noteRetired(listed); err != nil {
+	if err := m.HeedSettings(cfg.Path, listed); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -158,16 +157,6 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 	ctx, cancel := r.site.Limit(ctx, 1)
 	defer cancel()
 	return r.site.Client.Enrol(ctx, r.site.Name, enrol)
-}
-
-// noteRetired keeps each report = false, so that it outlasts the line. It asks no member.
-func (r *registrar) noteRetired(listed []settings.Listing) (err error) {
-	for _, l := range listed {
-		if l.Retired {
-			err = errors.Join(err, r.memory.Retire(l.Challenge))
-		}
-	}
-	return err
 }
 
 // noteStanding keeps what a later start must know of a set, whatever its settings or the ledger then say.

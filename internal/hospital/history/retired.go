@@ -26,6 +26,7 @@ const (
 	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
 	undoneFolder  = "undone"  // has, for each retired challenge, the height up to which report = true undoes what the ledger says
+	leftFolder    = "left"    // has, for each retired challenge, the time of the last settings without report = true, in seconds
 	heededFolder  = "heeded"  // has, for each challenge, the height of each recovery that has retired it
 )
 
@@ -199,7 +200,43 @@ func (m *Memory) StaysOut(challenge string, isRevived bool) bool {
 	if !isRevived {
 		_ = os.Remove(forked)
 	}
-	return exists(forked) || (!isRevived && isNoted)
+	return exists(forked) || (isNoted && (!isRevived || m.readHeight(leftFolder, challenge) == wasRestored))
+}
+
+// wasRestored takes the place of that time once older settings have come back. No later edit then counts, until one takes the line out.
+const wasRestored = math.MaxUint64
+
+// HeedSettings keeps each report = false, so that it outlasts the line. It also voids a report = true in a file that is older than
+// one which lacked it, as a backup is. The caller has just read the file, so its time is never that of an earlier text.
+func (m *Memory) HeedSettings(path string, listed []settings.Listing) (err error) {
+	for _, l := range listed {
+		if l.Retired {
+			err = errors.Join(err, m.Retire(l.Challenge))
+		}
+		if path != "" && exists(filepath.Join(m.site.Data, retiredFolder, l.Challenge)) {
+			err = errors.Join(err, m.heedTime(path, l))
+		}
+	}
+	return err
+}
+
+func (m *Memory) heedTime(path string, l settings.Listing) error {
+	file, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	saved, left := uint64(max(file.ModTime().Unix(), 0)), m.readHeight(leftFolder, l.Challenge)
+	next := saved
+	switch {
+	case l.Revived && saved < left:
+		next = wasRestored
+	case l.Revived:
+		next = 0
+	}
+	if next == left {
+		return nil
+	}
+	return m.write(fmt.Append(nil, next), leftFolder, l.Challenge)
 }
 
 // anyHeight stands for a report = true that has yet to be written, or to reach the ledger.

@@ -313,6 +313,10 @@ def labelled(*labels: Any) -> pd.DataFrame:
     return pd.DataFrame([[60, 120], [70, 130]], columns=pd.Index(labels))
 
 
+def items(*ids: float, name: str | None = None) -> pd.DataFrame:
+    return labelled(*ids).T.rename_axis(name)
+
+
 @pytest.mark.parametrize(
     ("first", "second", "is_alike"),
     [
@@ -334,11 +338,27 @@ def labelled(*labels: Any) -> pd.DataFrame:
         (*(labelled(*ids).set_axis(["before", "after"]) for ids in [(220045, 220179), (220179, 220045)]), False),
         (*(labelled("day1", "day2").set_axis(rows) for rows in [["pulse", "temp"], ["temp", "pressure"]]), False),
         (*(labelled("pulse", "temp").set_axis(kinds) for kinds in [["icu", "icu"], ["visit 2", "visit 3"]]), True),
+        (items(220045, 220179), items(220179, 220045), False),
+        (items(1, 2, name="Lead"), items(2, 1, name="Lead"), False),
+        (items(1, 2, name="channel_id").T, items(2, 3, name="channel_id").T, False),
+        (items(220045, 220179, name="ITEMID"), items(220179, 220210, name="ITEMID"), False),
+        (items(7, 9, name="measurement_concept_id")[0], items(9, 7, name="measurement_concept_id")[0], False),
+        (*([c for _, c in items(*ids, name="item id").items()] for ids in [(7, 9), (9, 7)]), False),
+        (
+            *(items(*ids, name="itemid").assign(of="mean").set_index("of", append=True) for ids in [(7, 9), (9, 7)]),
+            False,
+        ),
+        (items(220045, 220179, name="itemid"), items(220045.0, 220179.0, name="itemid"), True),
+        (items(220045, 220045, name="itemid"), items(220179, 220045, name="itemid"), True),
+        (items(3600, 9000, name="seconds"), items(9000, 9900, name="seconds"), True),
+        (items(5007, 5001, name="row_id"), items(6002, 6009, name="row_id"), True),
+        (items(1438, 1439), items(1439, 1438), True),
+        (items(0, 5), items(5, 0), True),
         (labelled("01/02/2020", "02/02/2020").T, labelled("02/02/2020", "03/02/2020").T, True),
     ],
 )
 def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
-    """F424, F515, F516, F560"""
+    """F424, F515, F516, F560, F581"""
     table = pd.DataFrame([{"x": first}, {"x": second}])
     if is_alike:
         patients.convert(table, tmp_path / "out", ["x"])
@@ -349,7 +369,7 @@ def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike:
 
 
 @pytest.mark.xfail(reason="F581")
-def test_rows_that_are_item_ids_keep_their_order(tmp_path: Path) -> None:
-    table = pd.DataFrame([{"x": labelled(220045, 220179).T}, {"x": labelled(220179, 220045).T}])
+def test_small_ids_in_an_index_with_no_name_keep_their_order(tmp_path: Path) -> None:
+    table = pd.DataFrame([{"x": items(7, 9)}, {"x": items(9, 7)}])
     with pytest.raises(tallyboard.SetupError):
         patients.convert(table, tmp_path / "out", ["x"])

@@ -80,3 +80,27 @@ func TestAReversedModelOnNamedInputsIsRefusedByPythonsRuntime(t *testing.T) {
 		}
 	}
 }
+
+// F650. The last Python has no onnxruntime, and so is F461's.
+func TestAModelIsNotSentUntriedBecausePythonWasKilled(t *testing.T) {
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	for script, isKilled := range map[string]bool{
+		"kill -KILL $$": true,
+		"exit 137":      true,
+		`printf 'predict.py is ready\n\1'; head -c 1 >/dev/null; kill -KILL $$`: true,
+		"exit 1": false,
+	} {
+		wrapper := filepath.Join(t.TempDir(), "python")
+		must(0, os.WriteFile(wrapper, []byte("#!/bin/sh\n"+script), 0o700))
+		t.Setenv(trial.PythonVariable, wrapper)
+		e := survivalModel(-1, "Identity")
+		e.Challenge = "survival-named"
+		for _, e.Force = range []bool{false, true} {
+			_, bins, err := team.prepare(t.Context(), e)
+			if isStopped := isKilled && !e.Force; (bins == nil) != isStopped || strings.Contains(fmt.Sprint(err), "try again. To send it untried, set Force") != isStopped {
+				t.Errorf("%s, forced %v: got %v", script, e.Force, err)
+			}
+		}
+	}
+}

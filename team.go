@@ -199,6 +199,9 @@ func tryHere(ctx context.Context, m *prepare.Model, o trial.Options, force bool)
 	}
 	bins, err := result.Verdict(m, o, errTrial, force)
 	if err != nil && trial.IsUntried(errTrial) && result.FarOff == nil {
+		if trial.MayPass(errTrial) {
+			return nil, errors.New(asFields.Replace(err.Error()))
+		}
 		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
 	}
 	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {

@@ -44,15 +44,16 @@ func (on Machine) predictJudged(ctx context.Context, m *model.Model, set *record
 	}
 	for _, program := range programs {
 		p, errPython := startPython(ctx, program, m)
-		if errPython != nil {
-			continue
-		}
-		predictions, errPython = p.predict(set, judge)
-		p.close()
 		if errPython == nil {
-			return predictions, nil
+			predictions, errPython = p.predict(set, judge)
+			errPython = p.end(errPython)
 		}
-		break // the judge must not be given a patient twice
+		if errPython == nil || errors.Is(errPython, errKilled) {
+			return predictions, errPython
+		}
+		if p != nil {
+			break // the judge must not be given a patient twice
+		}
 	}
 	return nil, fmt.Errorf("%w: %w, and %s could not run it (\"pip install onnxruntime\" lets it)", ErrNoRuntime, err, programs[0])
 }

@@ -24,15 +24,19 @@ var predictScript string
 // greeting parts the script's replies from whatever Python, or a wrapper of it, has printed before.
 const greeting = "predict.py is ready\n"
 
+// errKilled is no sign that Python cannot run the model, as its other errors are.
+var errKilled = errors.New("its trial in Python was killed, perhaps for want of memory")
+
 // A python is a run of predict.py, which has loaded a model. It answers one call at a time.
 type python struct {
-	m    *model.Model
-	cmd  *exec.Cmd
-	to   *bufio.Writer
-	from *bufio.Reader
+	m     *model.Model
+	cmd   *exec.Cmd
+	to    *bufio.Writer
+	from  *bufio.Reader
+	pipes [2]io.Closer
 }
 
-// startPython returns once the model is loaded. The caller must close the result.
+// startPython returns once the model is loaded. The caller must end the result.
 func startPython(ctx context.Context, program string, m *model.Model) (*python, error) {
 	var inputs []map[string]any
 	for _, in := range m.Inputs {
@@ -57,7 +61,7 @@ func startPython(ctx context.Context, program string, m *model.Model) (*python, 
 	if err := p.cmd.Start(); err != nil {
 		return nil, err
 	}
-	p.to, p.from = bufio.NewWriter(to), bufio.NewReader(from)
+	p.to, p.from, p.pipes = bufio.NewWriter(to), bufio.NewReader(from), [2]io.Closer{to, from}
 	for line := ""; err == nil && !strings.HasSuffix(line, greeting); {
 		line, err = p.from.ReadString('\n')
 	}
@@ -66,15 +70,25 @@ func startPython(ctx context.Context, program string, m *model.Model) (*python, 
 		_, err = p.await()
 	}
 	if err != nil {
-		p.close()
-		return nil, err
+		return nil, p.end(err)
 	}
 	return p, nil
 }
 
-func (p *python) close() {
-	_ = p.cmd.Process.Kill()
+// end takes the run's error, if any, and returns that or [errKilled]. After an error the script is left to end by itself, which shows how it did.
+func (p *python) end(err error) error {
+	if err == nil {
+		_ = p.cmd.Process.Kill()
+	}
+	for _, pipe := range p.pipes {
+		_ = pipe.Close()
+	}
 	_ = p.cmd.Wait()
+	const signalled, byKill, byTerm = -1, 128 + 9, 128 + 15 // a shell that wraps Python gives the last two
+	if code := p.cmd.ProcessState.ExitCode(); err != nil && (code == signalled || code == byKill || code == byTerm) {
+		return errKilled
+	}
+	return err
 }
 
 // await sends what was written, and reports whether it succeeded.

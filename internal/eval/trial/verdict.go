@@ -16,13 +16,16 @@ func IsUntried(err error) bool { return errors.Is(err, ErrCannotRun) || errors.I
 // Verdict takes what [Machine.Run] returned, and gives the bins to submit, or says why the model must not be sent. It may add to the warnings.
 // Every program that submits for a team goes by it. With force, no mistake stops the model.
 func (r *Result) Verdict(m *prepare.Model, o Options, err error, force bool) (*wire.Bins, error) {
+	hasBins := target.WithBins(target.Tables(m.Spec.Targets)) > 0
 	switch untried := IsUntried(err); {
 	case err != nil && !untried:
 		return nil, err
 	case r.FarOff != nil && !force:
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model was not sent, because %v. To send it as it is, add --force", r.FarOff)
 	case !untried:
-	case target.WithBins(target.Tables(m.Spec.Targets)) == 0:
+	case !force && (errors.Is(err, errKilled) || (!hasBins && MayPass(err))):
+		return nil, fmt.Errorf("%w. It was not sent; try again. To send it untried, add --force", err)
+	case !hasBins:
 		return nil, nil
 	case o.Bins == nil && o.Predictions == nil && !force && MayPass(err):
 		return nil, fmt.Errorf("%w. It was not sent; try again. If that goes on, give --risks, with its predictions on some records, or --force", err)

@@ -23,5 +23,3 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 - A status still asks for five new hospitals after four have joined.
 - A patch that was made for a passing absence may block the one for a later revocation.
 - The mixed simulation lets any team that ever renounced its key be missing from a closed board's first group. Only one with no key after the close should be.
-- Named inputs and images are never taken for shuffled, so F514's refusal may remain there.
-- True risks may still be refused beside a sample in which a measure and its square were shuffled as one (F571).

@@ -15,7 +15,7 @@ Two columns that are never both above their least values may be one category's. 
 
 ## Cost
 A whole sample that only its one-hot columns showed to be so gets the milder check of a shuffled one.
-Other columns that are shuffled as one, such as a measure and its square, still count as correlated.
+Other columns that are shuffled as one, such as a measure and its square, are [F651](F651-shuffled-samples-that-passed-for-whole.md).
 
 ## Tests
 `trial.TestOneHotColumnsDoNotShowThatRecordsAreWhole` was seen to fail without the fix.

@@ -1,9 +1,11 @@
 package trial
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -49,8 +51,10 @@ func areCoarser(given, own []float32) bool {
 // mayBeShuffled is false if the sample shows that its records are whole, since the outputs for table t predict its truths, or most of its columns are correlated.
 func mayBeShuffled(layout counts.Layout, sample *records.Set, t int, outputs []float32) bool {
 	const mostColumns = 32 // that are looked at
-	width := len(sample.Schema.Features)
-	if width < 2 || len(sample.Schema.Shape) > 0 || len(sample.Schema.Inputs) > 0 {
+	means, err := meansOfInputs(sample)
+	features := len(sample.Schema.Features)
+	width := features + len(means)
+	if width < 2 || err != nil {
 		return false
 	}
 	areRelated := func(a, b []float64) bool {
@@ -63,7 +67,12 @@ func mayBeShuffled(layout counts.Layout, sample *records.Set, t int, outputs []f
 	}
 	columns := make([][]float64, min(width, mostColumns))
 	for c := range columns {
-		values := widen(everyNth(sample.Features, c*width/len(columns), width))
+		var values []float64
+		if place := c * width / len(columns); place < features {
+			values = widen(everyNth(sample.Features, place, features))
+		} else {
+			values = means[place-features]
+		}
 		for i, value := range values {
 			if math.IsNaN(value) {
 				values[i] = -math.MaxFloat64
@@ -76,15 +85,67 @@ func mayBeShuffled(layout counts.Layout, sample *records.Set, t int, outputs []f
 		partners := slices.DeleteFunc(slices.Concat(columns[:c], columns[c+1:]), func(other []float64) bool { return !areRelated(column, other) })
 		if len(partners) == 0 {
 			alone++
-		} else if slices.ContainsFunc(partners, func(other []float64) bool { return areHighTogether(column, other) }) {
+		} else if slices.ContainsFunc(partners, func(other []float64) bool { return !mayBeOneVariable(column, other) }) {
 			correlated++
 		}
 	}
 	return alone >= correlated
 }
 
-// areHighTogether takes two columns' centred ranks. It is false for the one-hot columns of one category,
-// which a shuffle may move as one, so that their correlation shows nothing.
+// meansOfInputs returns a column for each named input, since a shuffle moves a patient's array as one.
+func meansOfInputs(sample *records.Set) ([][]float64, error) {
+	inputs := sample.Schema.Inputs
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	means := make([][]float64, len(inputs))
+	if len(sample.Schema.Features) > 0 {
+		means = means[:len(inputs)-1] // the last is the row of features
+	}
+	var patient bundle.Patient
+	for r := range sample.Len() {
+		if err := (bundle.Reader{File: sample.Stored.File, Inputs: inputs}).Read(r, &patient); err != nil {
+			return nil, err
+		}
+		for in := range means {
+			var sum, count float64
+			for _, value := range patient.Tensors[in].Floats {
+				if value == value {
+					sum, count = sum+float64(value), count+1
+				}
+			}
+			for _, value := range patient.Tensors[in].Ints {
+				sum, count = sum+float64(value), count+1
+			}
+			means[in] = append(means[in], sum/count)
+		}
+	}
+	return means, nil
+}
+
+// mayBeOneVariable takes two columns' centred ranks. A shuffle may move such columns as one, so that their correlation shows nothing.
+func mayBeOneVariable(a, b []float64) bool {
+	return !areHighTogether(a, b) || follows(a, b) || follows(b, a)
+}
+
+// follows reports whether b is nearly a function of a, as a square or a band is of its measure. In the order of a, it then
+// changes far less from each record to the next than between any two. That is Chatterjee's ξ, which is 0.65 for normal measures correlated at 0.93.
+func follows(a, b []float64) bool {
+	const leastXi = 0.85
+	order := make([]int, len(a))
+	for r := range order {
+		order[r] = r
+	}
+	slices.SortStableFunc(order, func(r, s int) int { return cmp.Compare(a[r], a[s]) })
+	var toNext, toAny float64
+	for i, rank := range slices.Sorted(slices.Values(b)) {
+		toNext += math.Abs(b[order[i]] - b[order[max(i-1, 0)]])
+		toAny += 2 * rank * float64(2*i+1-len(b)) / float64(len(b))
+	}
+	return toNext < (1-leastXi)*toAny
+}
+
+// areHighTogether is false for the one-hot columns of one category.
 func areHighTogether(a, b []float64) bool {
 	leastA, leastB := slices.Min(a), slices.Min(b)
 	for r := range a {

@@ -1,13 +1,17 @@
 package trial
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
@@ -106,6 +110,74 @@ func TestOneHotColumnsDoNotShowThatRecordsAreWhole(t *testing.T) {
 		}
 		if got := mayBeShuffled(layout, wide, 0, risks); got != isShuffled {
 			t.Errorf("shuffled is %v, and got %v", isShuffled, got)
+		}
+	}
+}
+
+// F651. A shuffle of each variable keeps a measure with the columns that were computed from it.
+func TestComputedColumnsDoNotShowThatRecordsAreWhole(t *testing.T) {
+	spec, rng := defaultTerms(128, "now", "before"), rand.New(rand.NewPCG(1, 2))
+	layout := counts.Layout{Tables: target.Tables(spec.Targets)}
+	for name, computed := range map[string]func(age float64) float64{
+		"its square":           func(age float64) float64 { return age * age },
+		"its square about 45":  func(age float64) float64 { return (age - 45) * (age - 45) },
+		"whether it is 65":     func(age float64) float64 { return one(age >= 65) },
+		"its decade, negative": func(age float64) float64 { return -math.Floor(age / 10) },
+	} {
+		for _, isShuffled := range []bool{false, true} {
+			set, risks := rises(spec, rng, 300)
+			if isShuffled {
+				shuffleColumns(set, rng)
+			}
+			wide := &records.Set{Schema: challenge.Schema(defaultTerms(128, "now", "before", "age", "of_age", "weight", "of_weight"))}
+			for r := range set.Len() {
+				age, weight := 20+70*rng.Float64(), 50+50*rng.Float64()
+				wide.Features = append(append(wide.Features, set.Row(r)...), float32(math.Round(age)), float32(computed(age)), float32(weight), float32(math.Log(weight)))
+			}
+			if got := mayBeShuffled(layout, wide, 0, risks); got != isShuffled {
+				t.Errorf("with %s, shuffled is %v, and got %v", name, isShuffled, got)
+			}
+		}
+	}
+}
+
+// F651
+func TestASampleOfImagesOrNamedInputsMayBeShuffledToo(t *testing.T) {
+	spec, rng := defaultTerms(128, "now", "before"), rand.New(rand.NewPCG(1, 2))
+	layout := counts.Layout{Tables: target.Tables(spec.Targets)}
+	// named gives each measure to a feature, or to an input that holds it twice.
+	named := func(set *records.Set, features int) *records.Set {
+		schema := records.Schema{Features: spec.Features[:features]}
+		for _, name := range spec.Features[features:] {
+			schema.Inputs = append(schema.Inputs, bundle.Input{Name: name, Least: []int{2}, Most: []int{2}})
+		}
+		if features > 0 {
+			schema.Inputs = append(schema.Inputs, bundle.Input{Name: bundle.RowName, Least: []int{features}, Most: []int{features}})
+		}
+		folder, table := t.TempDir(), "now,before\n"
+		for r := range set.Len() {
+			cells := []string{fmt.Sprint(set.Row(r)[0]), fmt.Sprint(set.Row(r)[1])}
+			for c := features; c < 2; c++ {
+				cells[c] = fmt.Sprintf("%d-%d.npy", r, c)
+				header := fmt.Appendf([]byte("\x93NUMPY\x01\x00\x76\x00"), "%-117s\n", "{'descr': '<f4', 'fortran_order': False, 'shape': (2,), }")
+				must(0, os.WriteFile(filepath.Join(folder, cells[c]), must(binary.Append(header, binary.LittleEndian, slices.Repeat(set.Row(r)[c:c+1], 2))), 0o600))
+			}
+			table += strings.Join(cells, ",") + "\n"
+		}
+		must(0, os.WriteFile(filepath.Join(folder, "labels.csv"), []byte(table), 0o600))
+		schema.Scratch = t.TempDir()
+		return must(records.LoadUnlabelled(folder, schema))
+	}
+	for _, isShuffled := range []bool{false, true} {
+		set, risks := rises(spec, rng, 200)
+		if isShuffled {
+			shuffleColumns(set, rng)
+		}
+		image := &records.Set{Schema: records.Schema{Features: spec.Features, Shape: []int{1, 1, 2}}, Features: set.Features}
+		for name, sample := range map[string]*records.Set{"an image": image, "two inputs": named(set, 0), "a feature and an input": named(set, 1)} {
+			if got := mayBeShuffled(layout, sample, 0, risks); got != isShuffled {
+				t.Errorf("for %s, shuffled is %v, and got %v", name, isShuffled, got)
+			}
 		}
 	}
 }

@@ -17,4 +17,4 @@ Only words that cannot be a category, such as `missing` and `nan`, are beyond do
 Without labels, a model with "unknown" in its gaps and another word of its own is refused if over 2% of the records are gaps.
 
 ## Tests
-`test_a_lost_word_is_refused` was seen to fail without the fix. The change to CatBoost has no test of its own.
+`test_a_lost_word_is_refused` and `test_catboost_takes_no_usual_word_for_its_gaps_if_another_may_be`, which `make test-pytorch` runs, were seen to fail without the fix.

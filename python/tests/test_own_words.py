@@ -1,6 +1,7 @@
 """A category that only a team's model knows must not lower its score in silence, nor have a sound model refused."""
 
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -9,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from sklearn.impute import SimpleImputer
-from test_published_figures import challenge, encoding_habits
+from test_published_figures import catboost, challenge, encoding_habits
 
 import tallyboard
 from tallyboard import _agreement
@@ -71,6 +72,23 @@ def test_a_lost_word_is_refused(team: Any, how: dict[str, Any], refusal: str) ->
 )
 def test_a_word_that_is_understood_passes(team: Any, how: dict[str, Any]) -> None:
     assert team.check(fitted_on({}, **how)) is not None
+
+
+@pytest.mark.parametrize(
+    ("gap", "other", "is_refused"),
+    [("no data", "unknown", True), ("unknown", None, False), ("missing", "unknown", False)],
+)
+def test_catboost_takes_no_usual_word_for_its_gaps_if_another_may_be(
+    team: Any, gap: str, other: str | None, is_refused: bool
+) -> None:
+    """F420"""
+    own, model = drawn(20000, 2), catboost(cat_features=["habit"], thread_count=1)
+    own["habit"] = own.habit.fillna(gap)
+    if other:
+        own.loc[:499, "habit"] = other
+    model.fit(own.drop(columns="label"), own.label)
+    with pytest.raises(tallyboard.ConversionError, match="word for a gap") if is_refused else nullcontext():
+        team.check(model)
 
 
 def test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance(team: Any, monkeypatch: Any) -> None:

@@ -14,4 +14,4 @@ The quota is a team's, an organiser can invite thousands, and a member's disk ha
 None yet, and none was built. A member would have to count what each challenge holds, and turn the largest away first. Members' disks differ, so the rules cannot set that share.
 
 ## Tests
-Marked as expected to fail: `e2e.TestOneOrganisersTeamsLeaveRoomOnTheDisksForAnotherChallenge`. Such teams' use of memory was not tried.
+Marked as expected to fail: `e2e.TestOneOrganisersTeamsLeaveRoomOnTheDisksForAnotherChallenge`. Such teams' use of memory is [F684](F684-teams-of-many-challenges-fill-the-memory.md).

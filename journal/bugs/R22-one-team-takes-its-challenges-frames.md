@@ -27,3 +27,11 @@ Nothing.
 ## Attempts to break the fix
 By reading only. A team that is in several challenges gets half of each one's rate, and no more of any. Connections that have made no request share a rate, which two
 addresses can use up, but a first call does not wait for it, and with 2,048 connections the frame after that waits a fifth of a second, once. Nothing was found.
+
+## What was left, and its fix
+In simulated time, with 600 connections, two teams or addresses made another's frame wait 7 ms, and three 60 ms. Four teams made each of its reads wait 195 ms. The wait grows with the connections, since each had a place in the queue for the shared rate.
+
+A party now has one place in that queue, for frames and for bytes, so another waits one turn for each flooder. Whoever finds the rate unspent queues for nothing, and so none of it is lost. A connection that is closed or evicted takes no turn.
+All strangers' bytes still share one queue.
+
+`link.TestAFloodTakesItsRatesAndDelaysAnotherCallerByAFewTurns` was seen to fail without that. The cost is one more lock for a frame or a read that must wait.

@@ -198,7 +198,8 @@ func (s *Server) ownerOf(r *http.Request) fair.Owner {
 }
 
 // pacedAs says how fast a caller is read. Each team and hospital has a party's rate, and all strangers have one together.
-// A challenge's teams also share a group's rate, since its organiser can make up any number. A member, which relays for many, has a group's.
+// A challenge's teams also share a group's rate, since its organiser can make up any number, and all challenges share a class's.
+// A member, which relays for many, has a group's.
 // All hospitals share a group's rate too, except on their streams. A link takes a body in before anyone is charged for it, and a stream does not.
 func pacedAs(owner fair.Owner, isHTTP2 bool) link.Pacing {
 	party := owner[0] + "/" + owner[len(owner)-1]
@@ -206,7 +207,7 @@ func pacedAs(owner fair.Owner, isHTTP2 bool) link.Pacing {
 	case link.Strangers:
 		return link.Pacing{Party: link.Strangers}
 	case teams:
-		return link.Pacing{Party: party, Group: teams + "/" + owner[1]}
+		return link.Pacing{Party: party, Group: teams + "/" + owner[1], Class: teams}
 	case members:
 		return link.Pacing{Group: party}
 	default:

@@ -1,10 +1,8 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"iter"
 	"net"
 	"net/http"
 	"time"
@@ -100,18 +98,5 @@ func (c *framedConn) await(kind http2.FrameType) {
 	}
 	for wait := range c.own.turnsOfFrame(cost) {
 		time.Sleep(wait)
-	}
-}
-
-// turnsOfFrame yields the wait for the party's turn, and then that for the turn of all who share its rate.
-// So one party's many connections do not all queue for that.
-func (c *conn) turnsOfFrame(cost int) iter.Seq[time.Duration] {
-	pacing := cmp.Or(c.pacing.Load(), &unnamed)
-	all, party := cmp.Or(pacing.Group, pacing.Party), c.origin
-	if pacing.Group != "" {
-		party = pacing.Party
-	}
-	return func(yield func(time.Duration) bool) {
-		_ = yield(c.from.partyFrames.Reserve(all+" "+party, cost)) && yield(c.from.frames.Reserve(all, cost))
 	}
 }

@@ -53,6 +53,8 @@ const (
 	// These are the bytes that are read in a second from all the connections that share a name in their [Pacing].
 	// A group's rate is several parties', so that no one party can use it up.
 	partyRate, groupRate = 32 << 20, 96 << 20
+	// groupsInAClass is how many groups' rates, of bytes and of frames, all the groups of a class have together.
+	groupsInAClass = 2
 	// A read of under smallRead, as of a query, never waits.
 	smallRead = 1 << 10
 	// firstBytes is how much of a new connection is read at once, which is ample for the headers of its first request.
@@ -82,9 +84,11 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 		networks:     fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
 		parties:      fair.NewRates(partyRate, partyRate),
 		groups:       fair.NewRates(groupRate, groupRate),
+		classes:      fair.NewRates(groupsInAClass*groupRate, groupsInAClass*groupRate),
 
 		frames:      fair.NewRates(frameRate, frameBurst),
 		partyFrames: fair.NewRates(frameRate/partsOfFrames, frameBurst/partsOfFrames),
+		classFrames: fair.NewRates(groupsInAClass*frameRate, groupsInAClass*frameBurst),
 	}, nil
 }
 
@@ -94,8 +98,10 @@ type listener struct {
 	memory, keptMemory  *fair.Pool  // of the same connections
 	memberMemory        *fair.Pool  // apart from keptMemory, so that no number of hospitals leaves a member unspared
 	addresses, networks *fair.Rates // of handshakes
-	parties, groups     *fair.Rates // of bytes
-	frames, partyFrames *fair.Rates
+
+	parties, groups, classes         *fair.Rates // of bytes
+	partyFrames, frames, classFrames *fair.Rates
+	lines                            fair.Lines[place]
 }
 
 type conn struct {
@@ -159,7 +165,10 @@ func (c *conn) shrink() {
 	}
 }
 
-func (c *conn) evict() { go c.Conn.Close() }
+func (c *conn) evict() {
+	c.closed.Store(true)
+	go c.Conn.Close()
+}
 
 func (c *conn) Read(b []byte) (int, error) {
 	most := int64(maxUnusedBytes)
@@ -193,9 +202,7 @@ func (c *conn) Read(b []byte) (int, error) {
 		return n, err
 	}
 	if pacing := c.pacingAfter(n); pacing != nil && n >= smallRead {
-		// The party's turn comes first, so that its many connections do not all queue for the group's.
-		waitFor(c.from.parties, pacing.Party, n)
-		waitFor(c.from.groups, pacing.Group, n)
+		c.awaitBytes(pacing, n)
 	}
 	return n, err
 }
@@ -259,12 +266,6 @@ func (c *conn) pacingAfter(n int) *Pacing {
 		return &unnamed
 	}
 	return nil
-}
-
-func waitFor(rates *fair.Rates, name string, bytes int) {
-	if name != "" {
-		time.Sleep(rates.Reserve(name, bytes))
-	}
 }
 
 func (c *conn) Close() error {
@@ -369,12 +370,11 @@ func (c *conn) charge(pool *fair.Pool, owner fair.Owner) {
 			memory.Release()
 		}
 	}
-	c.closed.Store(true)
 	c.evict()
 }
 
 // Pacing names the connections with which one shares its rates of reading. An empty name sets no limit.
-type Pacing struct{ Party, Group string }
+type Pacing struct{ Party, Group, Class string }
 
 // Pace limits how fast the connection of a request is read from now on. A connection takes in a body whether or
 // not it is wanted, so a caller with many could otherwise fill the memory with refused ones.

@@ -13,5 +13,8 @@ An ordinary job shows a step each second. A long one shows none, and may rightly
 ## What was weighed
 Not built: a limit by the clock would take back sound runs and begin them again. The worker would have to report the processor time of each of its children.
 
+By reading, a worker already gives a job back if its sandbox or its prover stops using the processor. What is left is a hang in the worker's own code, and a worker that is only far too slow.
+The clock of a run's slot could show steps to the node, since it stands still while the run yields. But admission, compiling and the check of the records are in no slot, and can rightly take minutes, so sound jobs would be taken back. That was not built either.
+
 ## Tests
 `fleet.TestALongJobIsTakenBackFromAWorkerThatOnlyAnswers` is marked.

@@ -16,7 +16,10 @@ That was not kept. By reading, such a run can hold the queue for hours, and the 
 
 The lease that now stands still for [F272](F272-a-large-run-drops-a-hospital-elsewhere.md) does not save that queue, by reading: it covers neither a proved model that waits, nor a run that has overrun.
 
-Not tried: to set part of the bound aside for those runs, and refuse a challenge whose largest model does not fit there. The least bound could then serve no unproved model.
+Two more were weighed, and not built.
+
+- **Set part of the bound aside for those runs.** The two take 1,664 MiB, beside 640 for heavy models and 384 for the rest, so no bound under 2,688 could serve an unproved model. From about 5,500 the three eighths that heavy models leave have that room already.
+- **Queue only a large run whose public time bound is short.** A team chooses that bound, so it would mend the test and not the bug.
 
 ## Tests
 `e2e.TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory` has its limit of 1,024 MiB back, and is marked as expected to fail. Despite the mark, it still fails from 1,856.

@@ -46,12 +46,24 @@ func (n *Node) foundIfDue() error {
 // and has them sign that plan until the ledger goes on, since a block that comes late voids it. Those members must be running.
 func (c *Consortium) Recover(ctx context.Context, terms *wire.RecoverRequest) error {
 	attending := slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool { return slices.Contains(terms.Without, n.Name) })
+	return c.signUntilRecovered(ctx, attending, func(n *Node, ctx context.Context) (*wire.RecoveryStatus, error) { return n.SignRecovery(ctx, terms) })
+}
+
+// recoverAsPlanned is for [Consortium.StartMembers]. A whole copy has lost nothing, unless it was taken while the ledger ran, and a witness shows that.
+func (c *Consortium) recoverAsPlanned(ctx context.Context) error {
+	if c.recovery.NothingLost {
+		return c.signUntilRecovered(ctx, c.Members, (*Node).SignUsualRecovery)
+	}
+	return c.Recover(ctx, c.recovery)
+}
+
+func (c *Consortium) signUntilRecovered(ctx context.Context, attending []*Node, sign func(*Node, context.Context) (*wire.RecoveryStatus, error)) error {
 	signed := false
 	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		return poll(ctx, func() (string, error) {
 			awaited := "a quorum of operators"
 			for _, n := range attending {
-				status, err := n.SignRecovery(ctx, terms)
+				status, err := sign(n, ctx)
 				switch {
 				case wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED && signed:
 					return "", nil

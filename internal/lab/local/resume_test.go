@@ -33,6 +33,31 @@ func TestACopyCarriesOnThoughItsFirstStartWasInterrupted(t *testing.T) {
 	}
 }
 
+// F621. A copier comes to the last member's witness some blocks after its data.
+func TestACopyOfARunningFolderCarriesOn(t *testing.T) {
+	plan, world := localtest.Small(t)
+	c, ctx := localtest.LayOut(t, plan), localtest.Context(t)
+	score := func(c *local.Consortium) {
+		must(0, c.UpOnce(ctx, quietly))
+		sent := must(c.Client.Submit(ctx, c.Teams[0].Key, localtest.Challenge, world.Model(0), ""))
+		must(c.Client.Wait(ctx, sent.ID, nil))
+	}
+	must(0, c.UpOnce(ctx, quietly))
+	c.Close()
+	copied := filepath.Join(t.TempDir(), "copy")
+	must(0, exec.Command("cp", "-a", c.Dir, copied).Run())
+	later := must(local.Load(c.Dir, c.Members[0].Binary))
+	defer later.Close()
+	score(later)
+	later.Close()
+	last := must(filepath.Rel(c.Dir, c.Members[len(c.Members)-1].Folder))
+	must(0, exec.Command("cp", "-a", filepath.Join(c.Dir, last, "witness"), filepath.Join(copied, last)).Run())
+
+	again := must(local.Load(copied, c.Members[0].Binary))
+	defer again.Close()
+	score(again)
+}
+
 // O5
 func TestAFolderCarriesOnWithoutAMemberThatWasRemoved(t *testing.T) {
 	plan, world := localtest.Small(t)

@@ -152,7 +152,7 @@ func (c *Consortium) StartMembers(ctx context.Context) error {
 	}
 	if c.recovery != nil {
 		// A retired member's folder counts as lost, though the ledger may not need it.
-		if err := c.Recover(ctx, c.recovery); err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+		if err := c.recoverAsPlanned(ctx); err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
 			return fmt.Errorf("recovering the ledger, since the members' data folders are copies: %w", err)
 		}
 	}

@@ -69,6 +69,7 @@ def models() -> dict[str, Any]:
     for kind in XGBClassifier, XGBRegressor:
         every[kind.__name__] = kind(n_estimators=20, n_jobs=1)
         every[f"{kind.__name__} dart"] = kind(n_estimators=20, n_jobs=1, booster="dart", rate_drop=0.3)
+        every[f"{kind.__name__} forests"] = kind(n_estimators=6, n_jobs=1, num_parallel_tree=3, subsample=0.6)
         every[f"{kind.__name__} gblinear"] = kind(n_estimators=20, n_jobs=1, booster="gblinear")
     for kind in XGBRFClassifier, XGBRFRegressor:
         every[kind.__name__] = kind(n_estimators=10, n_jobs=1)
@@ -103,6 +104,8 @@ QUICK = {
     ("three", "LogisticRegression"): True,
     ("three", "XGBClassifier dart"): True,
     ("three", "LGBMClassifier rf"): True,
+    ("three", "XGBRFClassifier"): True,  # F652
+    ("rare", "XGBClassifier forests"): True,  # F652
     ("number", "XGBRegressor dart"): True,
     ("number", "LGBMRegressor rf"): True,
 }

@@ -15,10 +15,12 @@ def as_plain_sum(model: Any) -> Any:
     for part in list(parts.values()):
         if (library(part), type(part).__name__) == ("xgboost", "Booster"):
             _fold_dropout(part)
+            _split_rounds(part)
         elif (library(part), type(part).__name__) == ("lightgbm", "Booster"):
             _fold_average(part)
-        elif library(part) == "xgboost" and getattr(part, "booster", None) == "dart":
-            part.booster = "gbtree"
+        elif library(part) == "xgboost" and hasattr(part, "n_estimators"):
+            part.n_estimators = None  # the converter takes any more trees than that for more classes
+            part.booster = "gbtree" if part.booster == "dart" else part.booster
         elif library(part) == "lightgbm" and hasattr(part, "boosting_type"):
             part.boosting_type = "gbdt"
     return changed
@@ -33,6 +35,26 @@ def _fold_dropout(booster: Any) -> None:
         nodes = zip(tree["split_conditions"], tree["left_children"], strict=True)
         tree["split_conditions"] = [value * weight if child < 0 else value for value, child in nodes]
     saved["learner"]["gradient_booster"] = dart["gbtree"]
+    booster.load_model(bytearray(json.dumps(saved), "utf-8"))
+
+
+def _split_rounds(booster: Any) -> None:
+    """A round of a forest has all of one class's trees first, and the converter takes it to have one for each class."""
+    config = json.loads(booster.save_config())["learner"]["gradient_booster"]
+    parallel = int(config.get("gbtree_model_param", {}).get("num_parallel_tree", 1))
+    if parallel == 1:
+        return
+    saved = json.loads(booster.save_raw("json"))
+    model, attributes = saved["learner"]["gradient_booster"]["model"], saved["learner"]["attributes"]
+    classes = max(model["tree_info"]) + 1
+    of_class = [[tree for tree in model["trees"] if model["tree_info"][tree["id"]] == c] for c in range(classes)]
+    trees = [tree for a_round in zip(*of_class, strict=True) for tree in a_round]
+    model["trees"] = [tree | {"id": place} for place, tree in enumerate(trees)]
+    model["tree_info"] = [place % classes for place in range(len(trees))]
+    model["iteration_indptr"] = list(range(0, len(trees) + 1, classes))
+    model["gbtree_model_param"]["num_parallel_tree"] = "1"
+    if "best_iteration" in attributes:
+        attributes["best_iteration"] = str((int(attributes["best_iteration"]) + 1) * parallel - 1)
     booster.load_model(bytearray(json.dumps(saved), "utf-8"))
 
 

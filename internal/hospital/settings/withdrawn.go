@@ -51,7 +51,14 @@ func Distinct[T comparable](values []T) []T {
 	})
 }
 
-func listOf(ids []string) []byte { return []byte(strings.Join(ids, "\n") + "\n") }
+// listOf begins with an empty line if the start of the first id would be read as a byte order mark.
+func listOf(ids []string) []byte {
+	list := []byte(strings.Join(ids, "\n") + "\n")
+	if !bytes.Equal(textfile.Decode(list), list) {
+		return slices.Concat([]byte("\n"), list)
+	}
+	return list
+}
 
 // TakeTurn must surround a reading of the lists and the writing that follows it, or two writers would each drop the other's patients.
 func (c *Config) TakeTurn() (done func()) { return durable.TakeTurn(filepath.Dir(c.Path)) }

@@ -42,7 +42,7 @@ type Config struct {
 
 	// JoinWithGaps lets a newcomer take office without the blobs and blocks that no member gives, which would otherwise stop every replacement. The gain
 	// was not measured. It is off because a replacement could then drop the only copy of something that was saved. Set it only if they are lost for
-	// good. See journal/bugs/L15-quick-replacements.md.
+	// good. In a removal it allows only for blobs that every member says it lacks. See journal/bugs/L15-quick-replacements.md.
 	JoinWithGaps bool `toml:"join_with_gaps,omitempty"`
 
 	// APIListen and LedgerListen are where to listen, if not at the addresses on the member's card.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -65,6 +66,13 @@ func mayJoinWithGaps(c *Config, blocks error) bool {
 	return c.JoinWithGaps && !errors.Is(blocks, recovery.ErrBlocksUnread)
 }
 
+func adviceOnGaps(stays bool) string {
+	if stays {
+		return "or set join_with_gaps if blobs are lost for good; a removal then still needs every block, and every member to say that it lacks those blobs, so replace one that is gone"
+	}
+	return "or set join_with_gaps if they are lost for good"
+}
+
 // copyEverything returns once this member holds all that the ledger names now.
 func (m *member) copyEverything(ctx context.Context) error {
 	blobs, err := m.blobs.NewCopy()
@@ -73,18 +81,20 @@ func (m *member) copyEverything(ctx context.Context) error {
 	}
 	for warned := time.Now(); ; wait.For(ctx, 250*time.Millisecond) {
 		missing, err := blobs.Pass(ctx)
+		stays := identity.MemberByKey(m.replica.Roster(), m.key.Public()) != nil
 		switch blocks := m.replication.checkBlocks(); {
 		case err != nil:
 			return err
 		case missing == 0 && blocks == nil:
 			return nil
-		case mayJoinWithGaps(m.config, blocks) && blobs.Exhausted():
+		// A member that is down may have the only copy. In a removal none comes in its place, so only its own word shows that nothing is dropped.
+		case mayJoinWithGaps(m.config, blocks) && blobs.Exhausted() && (!stays || (blocks == nil && blobs.ExhaustedEverywhere())):
 			m.log.Warn("joining with gaps, as join_with_gaps allows", "tallies", missing, "blocks", blocks)
 			return nil
 		case time.Since(warned) >= 5*time.Second:
 			warned = time.Now()
 			m.log.Warn("the handover waits until this member holds every blob and every block; start the members that have them, "+
-				"or set join_with_gaps if they are lost for good", "tallies", missing, "blocks", blocks)
+				adviceOnGaps(stays), "tallies", missing, "blocks", blocks)
 		}
 		if ready, err := m.readyEntry(); ready == nil {
 			return cmp.Or(err, errNotAwaited)

@@ -234,23 +234,39 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 // errUnanswered marks a fetch whose failure does not show that the blob is lost.
 var errUnanswered = errors.New("too few members have said that they lack it")
 
-// judgeFetch adds [errUnanswered] to the error of a fetch, unless those who lack the blob make a quorum with this member.
+// errNotAllAnswered marks one that a quorum lacks, while some other member may still have it.
+var errNotAllAnswered = errors.New("not every member has said that it lacks it")
+
+// doubtIn returns the mark on an error that says why its blob may yet come, or nil.
+func doubtIn(err error) error {
+	for _, doubt := range []error{errUnanswered, errNotAllAnswered} {
+		if errors.Is(err, doubt) {
+			return doubt
+		}
+	}
+	return nil
+}
+
+// judgeFetch adds [errUnanswered] to the error of a fetch, unless those who lack the blob make a quorum with this member, and else [errNotAllAnswered] unless they are all.
 // The rest cannot be waited for, since they may all be faulty. A peer that is not on the roster has vouched for nothing, so its word shows nothing.
 func (k *Keeper) judgeFetch(err error) error {
 	if err == nil {
 		return nil
 	}
 	deniers := link.Deniers(err)
+	mayHold := func(m *wire.Member) bool {
+		return !slices.Contains(deniers, m.Id) && !bytes.Equal(m.Card.Key, k.Replica.Key.Public())
+	}
 	lacks := func(roster *wire.Roster) bool {
-		lacking := slices.DeleteFunc(slices.Clone(roster.Members), func(m *wire.Member) bool {
-			return !slices.Contains(deniers, m.Id) && !bytes.Equal(m.Card.Key, k.Replica.Key.Public())
-		})
-		return len(lacking) >= identity.Quorum(len(roster.Members))
+		return len(slices.DeleteFunc(slices.Clone(roster.Members), mayHold)) >= identity.Quorum(len(roster.Members))
 	}
-	if former := k.former.Load(); lacks(k.Replica.Roster()) && (former == nil || lacks(former)) {
-		return err
+	switch roster, former := k.Replica.Roster(), k.former.Load(); {
+	case !lacks(roster) || (former != nil && !lacks(former)):
+		return fmt.Errorf("%w: %w", errUnanswered, err)
+	case slices.ContainsFunc(roster.Members, mayHold):
+		return fmt.Errorf("%w: %w", errNotAllAnswered, err)
 	}
-	return fmt.Errorf("%w: %w", errUnanswered, err)
+	return err
 }
 
 // Check is [Keeper.Held] for a blob that need not fit in memory. It returns only its size.
@@ -355,8 +371,8 @@ func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 	}
 	err := fetches.Wait()
 	// One blob that is lost must not hide another that may yet come.
-	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, errUnanswered) }); i >= 0 {
-		err = errs[i]
+	if doubt := doubtIn(errors.Join(errs...)); doubt != nil {
+		err = errs[slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, doubt) })]
 	}
 	for pack, blobs := range found {
 		err = errors.Join(k.put(k.storeOf(pack), pack.pack[:], blobs...), err)

@@ -104,8 +104,8 @@ func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 	if ungiven != nil {
 		set, err = k.remakeShares(ctx, t)
 	}
-	if err != nil && errors.Is(ungiven, errUnanswered) {
-		return fmt.Errorf("no member gave the shares of tally %d: %w", t.Number, errUnanswered)
+	if doubt := doubtIn(ungiven); err != nil && doubt != nil {
+		return fmt.Errorf("no member gave the shares of tally %d: %w", t.Number, doubt)
 	}
 	if err != nil {
 		return fmt.Errorf("no member gave the shares of tally %d, and too few could make theirs again: %v", t.Number, err)

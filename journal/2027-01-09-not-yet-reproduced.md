@@ -17,5 +17,4 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 ## Leads from independent tests
 
 - A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
-- A patch that was made for a passing absence may block the one for a later revocation.
 - The mixed simulation lets any team that ever renounced its key be missing from a closed board's first group. Only one with no key after the close should be.

@@ -104,3 +104,46 @@ func TestALastResortDoesNotBuildOnPatchesThatNoScoreHasUsed(t *testing.T) {
 		t.Errorf("after a sixth revocation, with the patches %v: %v", s.patches(), err)
 	}
 }
+
+// F671: two hospitals are gone, and return together before any score has lacked their patch.
+func TestAnAbsenceThatHasPassedLeavesNoUnusedPatch(t *testing.T) {
+	start, a, b, _ := threeCells()
+	away, all := []uint32{a[0], b[0]}, firstSeats(15)
+	present := firstSeats(15, away...)
+	first := start.save("ada")
+	start.report(first, present...)
+	start.wait(time.Minute, start.sealed(first))
+	start.PretendToPublish(first)
+	start.wait(6*time.Minute, nil, present...)
+	patches := start.patches()
+	if len(patches) != 1 {
+		t.Fatalf("the patches are %v, want one", patches)
+	}
+	comeBack := func(s *stage) {
+		s.Accept(lt.Each(away, func(seat uint32) []byte { return s.Working(lt.HospitalName(seat)) })...)
+		s.serve(nil, all...)
+		s.wait(time.Minute, nil, all...)
+		s.scoreWithout(nil)
+	}
+
+	used := &stage{start.Clone(), start.models}
+	used.serve(nil, present...)
+	comeBack(used)
+	if !reflect.DeepEqual(used.patches(), patches) {
+		t.Errorf("scores have lacked %v, and the patches are now %v", patches, used.patches())
+	}
+
+	comeBack(start)
+	for _, test := range []struct {
+		revoked []uint32
+		want    int
+	}{{[]uint32{6, 1, 4, 5}, 9}, {[]uint32{13, 11, 10, 2, 12, 5, 14}, 7}} {
+		s := &stage{start.Clone(), start.models}
+		s.revokeInTurn(test.revoked...)
+		if err := s.refusal("ada"); err != nil {
+			t.Errorf("without %v, and with the patches %v: %v", test.revoked, s.patches(), err)
+		} else if got := s.scoreWithout(test.revoked); len(got) < test.want {
+			t.Errorf("without %v a score is over %v, want %d hospitals, as if none had been away", test.revoked, got, test.want)
+		}
+	}
+}

@@ -16,5 +16,4 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 
 ## Leads from independent tests
 
-- A client whose clock is fast signs expiries that nothing bounds, and expired codes may pass after an outage.
 - The mixed simulation lets any team that ever renounced its key be missing from a closed board's first group. Only one with no key after the close should be.

@@ -24,3 +24,13 @@ A stranger cannot write to the ledger, so it cannot skip. It signs a number that
 
 ## What is left
 A request that was signed under rules 2 has no number, and can count until it expires. A recovery that gives blocks up gives their numbers back.
+
+## A fast clock, and codes after an outage
+An independent test left two leads: that a fast clock signs expiries which nothing bounds, and that an expired code may pass after an outage. Neither breaks a promise under rules 3.
+
+An approval that was signed by a clock one year fast counted a month later, but not once its number had been skipped (`ledger.TestARequestThatWasRefusedStaysVoidWhateverItsExpiry`). So no refused request comes back, whatever its expiry.
+One whose outcome is unknown stays good for as much longer as the clock is fast, until the next request on its subject. Under rules 2 a refused one does too.
+A limit at the members would bound nothing, since whoever holds a request can wait until it is within that. A client could count from the ledger's time alone, but one slow clock can hold that back for hours, and every request would then look expired ([L131](bugs/L131-an-expiry-behind-a-slow-clock.md)).
+
+Three of four real members came back two hours later, and were posted a code that had expired after one. All three refused it. With one clock two hours slow, all three said that they could not tell.
+It counted in neither run, and a code that was good for five hours counted in both. [H4](bugs/H4-a-job-after-the-close.md) had fixed that.

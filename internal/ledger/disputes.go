@@ -30,17 +30,25 @@ func (s *step) accuseMember(member uint32, ref *wire.ShareRef) bool {
 	return counted
 }
 
+// TakesAccusations reports whether a false report on a tally can go on record under a version of the rules.
+// One on a round that was dropped cannot, since its job has ended.
+func TakesAccusations(t *wire.Tally, rules uint32) bool {
+	return t.Dropped == nil || (rules >= 3 && t.Job == nil)
+}
+
+func hasEnded(t *wire.Tally) bool { return t.Result != nil || t.Dropped != nil }
+
 // accuseHospital counts a member's word that a hospital signed a report with a false proof. Once that is on record,
-// nobody waits for the hospital until it delivers a good one. A lie that comes out only after its tally is published
+// nobody waits for the hospital until it delivers a good one. A lie that comes out only after its tally has ended
 // has held nothing up, and is just recorded.
 func (s *step) accuseHospital(member uint32, ref *wire.ReportRef) bool {
-	t, hospital, duty := s.locate(ref)
+	t, hospital, duty := s.locateAccused(ref)
 	if t == nil {
 		return false
 	}
 	accusation := &wire.Accusation{Role: wire.Role_ROLE_HOSPITAL, Accused: ref.Seat, Evidence: ref.Hash}
 	counted, proved := s.dispute(member, t, accusation, hospital.Card.Name, wire.Misconduct_MISCONDUCT_FALSE_REPORT)
-	if proved && t.Result == nil {
+	if proved && !hasEnded(t) {
 		s.bar(hospital, duty, t)
 	}
 	return counted
@@ -49,7 +57,7 @@ func (s *step) accuseHospital(member uint32, ref *wire.ReportRef) bool {
 // dispute is [step.accuse], and keeps the accusation on the agenda until it is proved or has had its time.
 func (s *step) dispute(member uint32, t *wire.Tally, a *wire.Accusation, name string, kind wire.Misconduct) (counted, proved bool) {
 	disputed, room := s.disputing(member, t, a)
-	if t.Result != nil && !disputed && !room {
+	if hasEnded(t) && !disputed && !room {
 		return false, false
 	}
 	counted, proved = s.accuse(member, t, a, name, kind)
@@ -90,7 +98,7 @@ func (s *step) disputing(member uint32, t *wire.Tally, a *wire.Accusation) (disp
 	return disputed, withAuthor < maxDisputes && (a.Role == wire.Role_ROLE_MEMBER || inRole < maxHospitalDisputes)
 }
 
-// endProgress leaves of a published tally's progress only the accusations, so that each lie is recorded once.
+// endProgress leaves of an ended tally's progress only the accusations, so that each lie is recorded once.
 func (s *step) endProgress(number uint64, progress *wire.Progress) {
 	progresses.remove(s.View, numberID(number))
 	if len(progress.Accusations) > 0 {

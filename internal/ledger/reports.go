@@ -77,8 +77,16 @@ func seatRange(progress *wire.Progress, seat uint32) (from, to int) {
 
 // locate returns what a reference is about, or nils if it is about nothing, as after its tally's noise has been widened.
 func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
+	if tallies.get(s.View, numberID(ref.Tally)).GetDropped() != nil {
+		return nil, nil, nil
+	}
+	return s.locateAccused(ref)
+}
+
+// locateAccused is locate for an accusation, which can be over a tally that was dropped.
+func (s *step) locateAccused(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
 	t := tallies.get(s.View, numberID(ref.Tally))
-	if t == nil || t.Dropped != nil || len(ref.Hash) != wire.HashSize || AttemptOf(ref) != AttemptOf(t) {
+	if t == nil || !TakesAccusations(t, s.at.Rules) || len(ref.Hash) != wire.HashSize || AttemptOf(ref) != AttemptOf(t) {
 		return nil, nil, nil
 	}
 	hospital, duty := s.seated(t.Panel, ref.Seat)

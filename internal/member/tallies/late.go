@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// accusesWithin is how long after a score a false report is kept as evidence. A liar could otherwise leave one for every score there has been.
+// accusesWithin is how long after a score or a set-aside a false report is kept as evidence. A liar could otherwise leave one for every score there has been.
 const accusesWithin = time.Hour
 
 // takeLateReport vouches for a report that missed its seal, if that brings a stalled hospital back.
@@ -71,9 +72,11 @@ func (w *Worker) checkLate(a *arrival) error {
 	return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "%v", flaw)
 }
 
-// mayAccuse is false for a report that may have been good in blocks that were given up, and for one on an old score.
+// mayAccuse is false for a report that may have been good in blocks that were given up, for one on an old score, and where the rules would not count it.
 func (w *Worker) mayAccuse(a *arrival) bool {
-	t := a.form.Tally
-	isRecent := t.Result == nil || w.Replica.Head().TimeMs-t.Result.At.GetTimeMs() <= accusesWithin.Milliseconds()
-	return isRecent && ledger.AttemptOf(a.report) == ledger.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.GenerationToName())
+	t, head := a.form.Tally, w.Replica.Head()
+	ended := cmp.Or(t.Result.GetAt(), t.Dropped)
+	isRecent := ended == nil || head.TimeMs-ended.TimeMs <= accusesWithin.Milliseconds()
+	return isRecent && ledger.TakesAccusations(t, head.Rules) &&
+		ledger.AttemptOf(a.report) == ledger.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.GenerationToName())
 }

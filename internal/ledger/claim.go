@@ -81,7 +81,7 @@ func (s *step) leaseClaim(duty *wire.Duty, t *wire.Tally) {
 	}
 }
 
-// chargeClaim is for a hospital that a tally is sealed without. If it had claimed that tally, its next claim begins where this one
+// chargeClaim is for a hospital that a tally has waited for in vain. If it had claimed that tally, its next claim begins where this one
 // ended, so one that claims everything costs one wait.
 func (s *step) chargeClaim(duty *wire.Duty, number uint64) {
 	if claim := claimOn(s.agenda, number); Overruns(duty, number) && claim.GetUsedMs() > duty.OverrunMs {
@@ -129,8 +129,15 @@ func (s *step) runClaims() map[uint64]bool {
 		}
 		running[t.Number] = true
 		s.run(l, lengthMs)
-		if wasOut != l.hasRunOut(lengthMs, s.faulty) || s.hasLapsed(t, progress) {
+		runsOut := wasOut != l.hasRunOut(lengthMs, s.faulty)
+		if runsOut || s.hasLapsed(t, progress) {
 			s.stirredTallies[t.Number] = true
+		}
+		if runsOut && s.Since(3) && IsFirstScore(t) && !s.isToBlame(t, progress) {
+			for _, seat := range progress.Overran { // they have cost it one wait, even if it cannot be sealed without them
+				_, duty := s.seated(t.Panel, seat)
+				s.chargeClaim(duty, t.Number)
+			}
 		}
 	}
 	return running

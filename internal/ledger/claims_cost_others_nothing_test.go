@@ -117,21 +117,35 @@ func TestNewClaimsDoNotHoldAModelThatHasHadItsWait(t *testing.T) {
 	s.wait(time.Minute, s.sealed(first))
 	s.Accept(s.Working("h9"))
 	hopeless := afterAHopelessModel(s, 10)
-	s.claim(9, s.save("bob"))
-	s.report(hopeless, firstSeats(9)...)
 
-	finishes := &stage{Consortium: s.Clone()}
+	finishes := &stage{s.Clone(), s.models}
+	finishes.claim(9, finishes.save("bob"))
+	finishes.report(hopeless, firstSeats(9)...)
 	finishes.wait(55*time.Second, nil, 9)
 	finishes.report(hopeless, 9)
 	if cohort := finishes.Tally(hopeless).GetSeal().GetCohort(); len(cohort) != 10 {
 		t.Errorf("the last hospital finished within the stall time, and the cohort is %v", cohort)
 	}
-	for range 2 {
-		s.wait(30500*time.Millisecond, nil, 9)
-		s.claim(9, s.save("bob"))
+
+	// The same blocks are run with claims, and with mere signs of life in their place.
+	waitForSeal := func(act func(s *stage, number uint64)) time.Duration {
+		s := &stage{s.Clone(), s.models}
+		act(s, s.save("bob"))
+		s.report(hopeless, firstSeats(9)...)
+		reportedMs := s.At.TimeMs
+		for range 8 {
+			s.wait(9*time.Second, nil, 9)
+			act(s, s.save("bob"))
+		}
+		if s.Tally(hopeless).Seal == nil {
+			t.Fatalf("a whole cell has finished, and it waits: %s", whyItWaits(s.Consortium, hopeless))
+		}
+		return time.Duration(s.Tally(hopeless).Seal.At.TimeMs-reportedMs) * time.Millisecond
 	}
-	if s.Tally(hopeless).Seal == nil {
-		t.Errorf("a whole cell has finished, and it waits: %s", whyItWaits(s.Consortium, hopeless))
+	without := waitForSeal(func(s *stage, _ uint64) { s.Block(s.Working("h9")) })
+	with := waitForSeal(func(s *stage, number uint64) { s.claim(9, number) })
+	if with != without || with > 61*time.Second {
+		t.Errorf("it is sealed after %v with new claims, and %v without; want the same, and only a stall time", with, without)
 	}
 }
 
@@ -177,7 +191,6 @@ func TestAnOverrunBesideAClaimThatHasLapsedSplitsNoCellAndIsScoredAgain(t *testi
 	number := s.save("bob")
 	s.claim(one, number)
 	s.report(number, firstSeats(10, one)...)
-	s.wait(4500*time.Millisecond, s.sealed(number), one)
 	if cohort := s.Tally(number).GetSeal().GetCohort(); !slices.Equal(cohort, cells[1].Seats) || s.sealed(hopeless)() || s.isAbsent(one, "sepsis/test") {
 		t.Fatalf("the cohort is %v, or the failing model was sealed, or the hospital is absent", cohort)
 	}

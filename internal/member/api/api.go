@@ -264,6 +264,14 @@ func (s *Server) firmly(ctx context.Context, check func() error) error {
 	if err := s.Replica.AwaitReadIndex(ctx); err != nil {
 		return err
 	}
+	err = check()
+	if wire.ReasonOf(err) != wire.Reason_REASON_NOT_OPEN {
+		return err
+	}
+	// The ledger learns of an opening or a close only some blocks after it.
+	if err := s.awaitLedgersTime(ctx, s.hasKeptAppointments); err != nil {
+		return err
+	}
 	return check()
 }
 

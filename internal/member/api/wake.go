@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // awaitLedgersTime returns once the ledger's time is recent enough. A quiet ledger makes no block unasked,
@@ -36,4 +38,16 @@ func (s *Server) awaitToday(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	_ = s.awaitLedgersTime(ctx, isToday) // a ledger that makes no blocks can still be read, and takes no submission
+}
+
+// hasKeptAppointments is false while the time of an opening or a close may have come, and the ledger has yet to see that.
+func (s *Server) hasKeptAppointments() bool {
+	latestMs := s.Replica.Latest().UnixMilli()
+	// A member that cannot read its state refuses nothing.
+	kept, _ := replica.Get(s.Replica, func(v *ledger.View) (bool, error) {
+		agenda, err := v.Agenda()
+		unseen := replica.Span{AgreedMs: v.At().TimeMs, LatestMs: latestMs}
+		return !slices.ContainsFunc(agenda.GetTimetable(), func(next *wire.Appointment) bool { return unseen.Doubts(next.DueMs) }), err
+	})
+	return kept
 }

@@ -13,7 +13,3 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
 | K38 | What is left of it: the outside check cannot see one starved submission before the end, a stall while a hospital has a fault, or a loss that lacks its rank under noise. | 7, 14, 61 |
 | Y11 | Tests and judges that were eased, and have not been made strict again. | |
-
-## Leads from independent tests
-
-- The mixed simulation lets any team that ever renounced its key be missing from a closed board's first group. Only one with no key after the close should be.

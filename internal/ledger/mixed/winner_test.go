@@ -144,6 +144,21 @@ func (w *world) checkBoards() {
 	}
 }
 
+// noteKeyless follows each block.
+func (w *world) noteKeyless() {
+	for name := range w.teams {
+		team, err := w.view.TeamNamed(name)
+		if err != nil || !lt.Must(w.view.Party(team.Card.Key)).Revoked {
+			continue
+		}
+		for _, spec := range w.specs {
+			if challenge, _ := w.view.Challenge(spec.Name); challenge.GetClosed() {
+				w.keyless[[2]string{spec.Name, name}] = true
+			}
+		}
+	}
+}
+
 // misranked returns a team's best by which the board does not rank it, or nil. The proved ones, or all if none is, must be in
 // the first group. And some cohort must have them all.
 func (w *world) misranked(b *board.Board, bests map[string]*wire.Tally) (wrong *wire.Tally) {
@@ -155,7 +170,7 @@ func (w *world) misranked(b *board.Board, bests map[string]*wire.Tally) (wrong *
 	}
 	for _, best := range due {
 		i := slices.IndexFunc(b.Groups[0].Scores, func(r board.Ranked) bool { return r.Team == best.Team })
-		if i < 0 && w.renounced[best.Team] && w.challenge(best.Panel).Closed {
+		if i < 0 && w.keyless[[2]string{ledger.ChallengeOf(best.Panel), best.Team}] {
 			continue // the result may date from when it had no key, and a new one does not move that
 		}
 		if (best.Proof != nil || !b.Groups[0].Proved) && (i < 0 || cmp.Or(b.Groups[0].Scores[i].Rescores, b.Groups[0].Scores[i].Tally) != best.Number) {

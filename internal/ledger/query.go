@@ -6,7 +6,7 @@ import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Suspension, Key, Board, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
+//	challenge   Challenge, Suspension, Key, Board, SettledCohort, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
@@ -92,6 +92,7 @@ func (v *View) readChallenge(name string) error {
 	}
 	v.readPanel(TestPanel(name))
 	boards.get(v, name)
+	v.settledCohort(TestPanel(name))
 	accounts.get(v, TestPanel(name))
 	if PhaseOf(challenge) == Open && panels.must(v, TestPanel(name)).SharedHistory != "" { // for [View.Suspension]
 		v.cohortsOn(TestPanel(name))

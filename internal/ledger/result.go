@@ -31,11 +31,39 @@ func (s *step) reviewResult(name string, standing *wire.StandingCohort, next []u
 
 // ranksEveryTeam reports whether no score is still to come that would put a team's best over the standing cohort.
 func (s *step) ranksEveryTeam(name string, standing *wire.StandingCohort) bool {
-	return standing.Unswept == 0 && len(standing.Behind) == 0 && oldScores.get(s.View, only) == nil &&
+	return s.isSweptAndLevel(standing) &&
 		!slices.ContainsFunc(s.agenda.Decrypting, func(number uint64) bool {
 			t := tallies.must(s.View, numberID(number))
 			return t.Panel == name && !IsPair(t) && !slices.Equal(t.Seal.Cohort, standing.Cohort)
 		})
+}
+
+// SettledCohort returns the hospitals whose group ranks a challenge's teams: its result's, or else the standing cohort's once that
+// has every team's best. It returns none while second scores are still to come, and under version 2.
+func (v *View) SettledCohort(challenge string) (hospitals []string, err error) {
+	defer catch(&err)
+	for _, seat := range v.settledCohort(TestPanel(challenge)) {
+		hospitals = append(hospitals, panels.must(v, TestPanel(challenge)).Seats[seat].Hospital)
+	}
+	return hospitals, nil
+}
+
+func (v *View) settledCohort(name string) []uint32 {
+	if !v.Since(3) {
+		return nil
+	}
+	switch standing := standings.get(v, name); {
+	case standing.GetResult() != nil:
+		return standing.Result
+	case standing != nil && v.isSweptAndLevel(standing):
+		return standing.Cohort
+	}
+	return nil
+}
+
+// isSweptAndLevel reports whether every team's best is known, and none waits for a score over the standing cohort.
+func (v *View) isSweptAndLevel(standing *wire.StandingCohort) bool {
+	return standing.Unswept == 0 && len(standing.Behind) == 0 && oldScores.get(v, only) == nil
 }
 
 // openResult has a board follow its standing cohort, which is this one.

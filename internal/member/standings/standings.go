@@ -158,10 +158,17 @@ func (k *Keeper) Rank(ctx context.Context, request *wire.StandingsRequest) (*wir
 	if !known || request.Rows < uint64(len(f.ranked.Scores)) || request.Rows > f.rows()+nearRows {
 		return nil, ErrNotRanked
 	}
-	var later []*score.Score
+	var (
+		later   []*score.Score
+		settled []string
+	)
 	err := k.ledger.Read(func(v *ledger.View) (err error) {
 		if !f.standsIn(v) {
 			return ErrNotRanked
+		}
+		settled, err = v.SettledCohort(request.Challenge)
+		if err != nil {
+			return err
 		}
 		later, err = f.readUpTo(ctx, v, request.Rows)
 		return err
@@ -169,7 +176,7 @@ func (k *Keeper) Rank(ctx context.Context, request *wire.StandingsRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	ranking := f.ranked.With(f.spec, later).Ranking(int(min(request.Top, board.MostPlaces+1)))
+	ranking := f.ranked.With(f.spec, later).Settled(settled).Ranking(int(min(request.Top, board.MostPlaces+1)))
 	if len(ranking.Places) > board.MostPlaces {
 		return nil, ErrNotRanked
 	}

@@ -19,6 +19,7 @@ const boardsBytes = 256 << 20
 type standings struct {
 	*board.Board
 	seats   int
+	settled []string // what the ledger gave for [board.Board.Settled]
 	cohorts []*cohort
 	claim   *fair.Claim
 }
@@ -35,6 +36,10 @@ type cohort struct {
 // standingsOf reads only the rows that are new since the last call, unless the board has had to make room for others.
 func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	name, provisional := ledger.BoardName(c.Name, c.Final), c.FinalDecides() && !c.Final
+	settled, err := v.SettledCohort(c.Name)
+	if err != nil {
+		return nil, err
+	}
 	var scores []*score.Score
 	rank := func() *board.Board { return board.New(c.ChallengeSpec, scores, c.Final) }
 	if held, found := s.boards.Load(name); found {
@@ -42,7 +47,7 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 		// A latecomer changes the coverage of every score.
 		if known.seats == len(c.panel.Seats) {
 			scores = known.Scores
-			if uint64(len(scores)) == c.Scores && known.Provisional == provisional {
+			if uint64(len(scores)) == c.Scores && known.Provisional == provisional && slices.Equal(known.settled, settled) {
 				return known, nil
 			}
 			rank = func() *board.Board { return known.With(c.ChallengeSpec, scores[len(known.Scores):]) }
@@ -54,12 +59,12 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	if claim == nil {
 		return nil, errBusy
 	}
-	scores, err := appendScores(slices.Clip(scores), v, c)
+	scores, err = appendScores(slices.Clip(scores), v, c)
 	if err != nil {
 		claim.Release()
 		return nil, err
 	}
-	b := &standings{Board: rank(), seats: len(c.panel.Seats), claim: claim}
+	b := &standings{Board: rank().Settled(settled), seats: len(c.panel.Seats), settled: settled, claim: claim}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)

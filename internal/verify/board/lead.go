@@ -28,6 +28,27 @@ func leader(spec *wire.ChallengeSpec, scores []*score.Score) *score.Score {
 	return leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
 }
 
+// Settled returns the board with the group of these hospitals first. They are what [ledger.View.SettledCohort] gives.
+// Rows alone cannot show that a board has gone back to a cohort over which every team's best had a score already.
+// A final keeps its order, and so does a board with no score of version 3, whose winner may have been announced.
+func (b *Board) Settled(hospitals []string) *Board {
+	if b.Final || b.lead == nil || len(hospitals) == 0 || isOver(b.lead, hospitals) {
+		return b
+	}
+	i := slices.IndexFunc(b.Scores, func(s *score.Score) bool {
+		return s.InferenceProved == b.lead.InferenceProved && isOver(s, hospitals) && !s.IsPair()
+	})
+	if i < 0 || !slices.ContainsFunc(b.Scores, func(s *score.Score) bool { return s.FiguresVersion >= 3 }) {
+		return b
+	}
+	settled := *b
+	settled.lead = b.Scores[i]
+	settled.Groups, settled.Replaced = arrange(b.spec, b.Scores, settled.lead)
+	return &settled
+}
+
+func isOver(s *score.Score, hospitals []string) bool { return slices.Equal(s.Hospitals, hospitals) }
+
 // untilResult leaves out the scores that were sealed after a closed challenge had its result, unless that has been opened again since.
 func untilResult(scores []*score.Score) []*score.Score {
 	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.AfterResult }) {

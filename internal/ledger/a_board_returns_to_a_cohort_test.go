@@ -1,0 +1,85 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// afterALongOutage has moved its board on without the last of ten hospitals. Only eve has sent anything meanwhile.
+func afterALongOutage(t *testing.T) *race {
+	r := newRace(make([]uint64, 10))
+	r.submit("ada", 30)
+	r.submit("bob", 20)
+	r.away = []uint32{9}
+	r.submit("eve", 10)
+	r.rest(6 * time.Minute)
+	r.wantFirst(t, 5, 3)
+	return r
+}
+
+func (r *race) wantFirst(t *testing.T, hospitals, teams int) (by map[string]uint64) {
+	t.Helper()
+	group, by := r.first()
+	if len(group.Hospitals) != hospitals || len(by) != teams {
+		t.Fatalf("the first group has %v, over %v; want %d teams, over %d hospitals", by, group.Hospitals, teams, hospitals)
+	}
+	return by
+}
+
+// F600
+func TestABoardFollowsAReturnAfterWhichNothingIsScored(t *testing.T) {
+	r := afterALongOutage(t)
+	r.Accept(renouncing(r.Consortium, "eve"))
+	r.comeBack()
+	r.wantFirst(t, 10, 2)
+	r.rest(6 * time.Hour)
+	r.revoke(9)
+	r.settle()
+	r.wantFirst(t, 10, 2) // the result stands
+}
+
+// F602
+func TestABoardFollowsARevocationToTheCohortOfAnEarlierOutage(t *testing.T) {
+	r := afterALongOutage(t)
+	r.comeBack()
+	r.wantFirst(t, 10, 3)
+	r.revoke(9)
+	best := r.submit("bob", 40)
+	if by := r.wantFirst(t, 5, 3); by["bob"] != best {
+		t.Errorf("bob is ranked by %d, and its best is %d", by["bob"], best)
+	}
+}
+
+func TestABoardGoesBackToNoCohortThatLacksATeamsBest(t *testing.T) {
+	r := afterALongOutage(t)
+	r.comeBack()
+	best := r.submit("bob", 40)
+	r.revoke(9)
+	r.wait(10*time.Second, nil, r.present()...)
+	if by := r.wantFirst(t, 10, 3); by["bob"] != best {
+		t.Errorf("bob is ranked by %d, and its best is %d", by["bob"], best)
+	}
+}
+
+// No row says that eve has dropped out, since the others' came first.
+func TestATeamThatDropsOutLastHoldsUpNoRank(t *testing.T) {
+	r := newRace(make([]uint64, 10))
+	r.away = []uint32{9}
+	r.submit("ada", 30)
+	r.submit("bob", 20)
+	stuck := r.submit("eve", 10)
+	r.Accept(r.Working("h9"))
+	for _, number := range lt.Must(r.View().Agenda()).Collecting {
+		if r.Tally(number).Rescores != stuck {
+			r.report(number, firstSeats(10)...)
+			r.publish(r.Tally(number))
+		}
+	}
+	r.wantFirst(t, 5, 3)
+	r.Pass(lt.SetAsideMotion(ledger.RescoreID(r.Tally(stuck).Id), wire.Grounds_GROUNDS_REQUESTED))
+	r.wantFirst(t, 10, 2)
+}

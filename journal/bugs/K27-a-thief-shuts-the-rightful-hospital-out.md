@@ -15,5 +15,9 @@ In the test two members hold each key's request, which is f+1 and so enough to a
 Either way some member's code would serve a second key, which promise 523 rules out. The inviter cannot break the tie, since it may be one of those that lacked the request. The refusal says to ask for a new code.
 A client that asked all members before it left anything would pass the test, but a thief need not use that client.
 
+A trial had the client go on whenever f+1 members took its request, whatever the others said. The thief was then told that its request had gone through, and nobody was warned, so it was undone.
+Members could ask each other before they bind a code, which would help while the holders are up. That takes a new call between them, and was not built.
+For the same reason, the thief in the outside check's *joining-by-code* still comes while only one member lacks the request. The marked test has the case of two.
+
 ## Tests
 Marked as expected to fail: `client.TestAThiefThatComesSecondDoesNotShutTheRightfulHospitalOut`.

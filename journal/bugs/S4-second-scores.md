@@ -45,3 +45,5 @@ No rule can do so for an unproved model. The ledger sees the same entries whethe
 In the second case that leaves a healthy hospital out at one team's wish, against promises 14 and 102. Proved models are not covered by this argument, and no fix was tried for them.
 
 In the marked test the hospital has already reported on that model's first score, so its claim could be refused. That was not built: a team can make a model that finishes there only now and then, and would have a healthy hospital stalled.
+
+That was then built as a trial, which refused a claim on a second score from a hospital in the first one's cohort. The marked test still failed: the submission's latest second score had no seal after the week. With the cost above, it was undone.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -82,4 +83,27 @@ func TestATeamThatDropsOutLastHoldsUpNoRank(t *testing.T) {
 	r.wantFirst(t, 5, 3)
 	r.Pass(lt.SetAsideMotion(ledger.RescoreID(r.Tally(stuck).Id), wire.Grounds_GROUNDS_REQUESTED))
 	r.wantFirst(t, 10, 2)
+}
+
+// F603
+func TestAStatusNamesTheScoreThatIsRanked(t *testing.T) {
+	r := afterALongOutage(t)
+	check := func(when string) {
+		t.Helper()
+		group, _ := r.first()
+		for _, s := range group.Scores {
+			first := cmp.Or(s.Rescores, s.Tally)
+			if got := cmp.Or(r.status(first).RescoredAs, first); got != s.Tally {
+				t.Errorf("%s, the status of %d names %d, and the board ranks %d", when, first, got, s.Tally)
+			}
+		}
+	}
+	check("in the outage")
+	r.comeBack()
+	check("after the return")
+	r.rest(6 * time.Hour)
+	r.addFiveLatecomers()
+	r.comeBack()
+	r.wantFirst(t, 10, 3)
+	check("after the result")
 }

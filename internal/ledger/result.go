@@ -52,13 +52,19 @@ func (v *View) settledCohort(name string) []uint32 {
 	if !v.Since(3) {
 		return nil
 	}
-	switch standing := standings.get(v, name); {
-	case standing.GetResult() != nil:
-		return standing.Result
-	case standing != nil && v.isSweptAndLevel(standing):
-		return standing.Cohort
+	standing := standings.get(v, name)
+	if standing == nil || (standing.Result == nil && !v.isSweptAndLevel(standing)) {
+		return nil
 	}
-	return nil
+	return followedCohort(standing)
+}
+
+// followedCohort returns the one whose group goes first, or will once it has the teams.
+func followedCohort(standing *wire.StandingCohort) []uint32 {
+	if standing.GetResult() != nil {
+		return standing.Result
+	}
+	return standing.GetCohort()
 }
 
 // isSweptAndLevel reports whether every team's best is known, and none waits for a score over the standing cohort.

@@ -13,7 +13,7 @@ The id was first on the list, whose reader drops a mark, so it came back as anot
 ## Fix
 A list that would not read back as it is written begins with an empty line. Every other list is as before.
 
-A list that was written before this cannot be told from one that an editor saved with a mark. That is [F685](F685-a-node-passes-over-another-spelling.md).
+A list that was written before this cannot be told from one that an editor saved with a mark. The node then stops that set ([F685](F685-a-node-passes-over-another-spelling.md)).
 
 ## Cost
 None.

@@ -60,7 +60,7 @@ func TestEveryConsentAndLimitHoldsForEveryKindOfWork(t *testing.T) {
 		for i, use := range strings.Fields(all) {
 			// Each needs every allowance: two ids differ only in case, and another column may have the patients'.
 			file := strings.ReplaceAll(patients(use, 1000*i)+strings.ToUpper(use)+"0,0,ill\n", "\n", ",patient_id\n")
-			set := lt.Must(recordsettest.Loader(ht.Key).WithLooseIDs().Load(t.Context(), ht.WriteFile(t, "records.csv", file), "sepsis/"+use, ht.Spec("sepsis")))
+			set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", file), "sepsis/"+use, ht.Spec("sepsis")))
 			set.Spec.Sample, set.Spec.MaxModelBytes = ledger.SampleOf("sample.csv", sample), 1<<30
 			if !strings.HasPrefix(line, "allow_exact_counts") {
 				set.Spec.Noise = &wire.Noise{Budget: lt.Must(privacy.Budget(8, 1e-6)), Delta: 1e-6}

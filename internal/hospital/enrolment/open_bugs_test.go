@@ -74,13 +74,3 @@ func TestAWithdrawalOutlastsAMachineThatIsLostAtOnce(t *testing.T) {
 }
 
 // The set is read as a node reads it under the default settings.
-func TestANodePassesOverNoOtherSpellingOnItsList(t *testing.T) {
-	if bugtest.StillOpen(t, "F685") {
-		return
-	}
-	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}, open: true}
-	h.set = lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), h.Path, ledger.TrainingPanel("sepsis"), ht.Spec("sepsis")))
-	if places, err := h.leaveOut([]string{"ab7"}, []holding{h}); err == nil && len(places) == 0 {
-		t.Error("it goes on reporting with that patient")
-	}
-}

@@ -209,3 +209,24 @@ func TestARunningNodeForgetsNoWithdrawalWhenItsListsAreRestored(t *testing.T) {
 		t.Errorf("it leaves out %q", k.withdrawn)
 	}
 }
+
+func TestANodePassesOverNoOtherSpellingOnItsList(t *testing.T) {
+	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}, open: true}
+	h.set = lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), h.Path, ledger.TrainingPanel("sepsis"), ht.Spec("sepsis")))
+	for _, c := range []struct {
+		listed         []string
+		allowed, stops bool
+		recordsLeftOut int
+	}{
+		{listed: []string{"ab7"}, stops: true},
+		{listed: []string{"AB 7"}, recordsLeftOut: 1},
+		{listed: []string{"ab7", "AB 7"}, recordsLeftOut: 1},
+		{listed: []string{"ab7"}, allowed: true},
+		{listed: []string{"cd7"}},
+	} {
+		h.Limits.AllowLookAlikeRecords = c.allowed
+		if places, err := h.leaveOut(c.listed, []holding{h}); (err != nil) != c.stops || len(places) != c.recordsLeftOut {
+			t.Errorf("%+v: it leaves out %v, and says %v", c, places, err)
+		}
+	}
+}

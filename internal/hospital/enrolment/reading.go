@@ -65,7 +65,7 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 		}
 		anyDue = true
 		crew.start(weight, func() {
-			next.file = recordsFile{stamp: stampOf(st.Path), idColumn: st.Limits.IDColumn, hasLooseIDs: st.Limits.Refused.LookAlikeRecords}
+			next.file = recordsFile{stamp: stampOf(st.Path), idColumn: st.Limits.IDColumn}
 			next.err = context.Cause(ctx)
 			if next.err != nil {
 				return
@@ -79,9 +79,6 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 				return
 			}
 			loader := r.loader.WithIDColumn(st.Limits.IDColumn).WithFirstPixels(firstPixels)
-			if next.file.hasLooseIDs {
-				loader = loader.WithLooseIDs()
-			}
 			next.file.set, next.err = loader.LoadEnrolled(ctx, st.Path, st.Panel, next.spec, next.committed)
 			if _, inRow := errors.AsType[*records.RowError](next.err); inRow && ledger.HasLargeRecords(next.spec) {
 				next.file.fault = next.err

@@ -117,14 +117,13 @@ func (r *registrar) readUnjoined(ctx context.Context, challenge string) (_ *ledg
 // A recordsFile is the outcome of reading a set.
 type recordsFile struct {
 	stamp, idColumn string
-	hasLooseIDs     bool // even at a node, which needs them only to heed a refusal of look-alikes
 	set             *recordset.Set
 	fault           error // a bad record among large ones, which take too long to read again in vain
 }
 
 // isStale reports whether a set must be read again. The enrolled records, once read, are kept whatever becomes of their files.
 func (f recordsFile) isStale(st *standing) bool {
-	if f.set.IsDamaged() || f.idColumn != st.Limits.IDColumn || (st.Limits.Refused.LookAlikeRecords && !f.hasLooseIDs) {
+	if f.set.IsDamaged() || f.idColumn != st.Limits.IDColumn {
 		return true
 	}
 	if f.set.Matches(st.enrolment) {

@@ -45,6 +45,7 @@ func (s *Set) moveColumns(folder string) (err error) {
 	} else {
 		moveColumn(s, folder, &s.kinds, &err)
 	}
+	moveColumn(s, folder, (*[]uint64)(&s.looseIDs), &err)
 	moveColumn(s, folder, &set.Labels, &err)
 	moveColumn(s, folder, &set.Strata, &err)
 	moveColumn(s, folder, &set.Truths, &err)

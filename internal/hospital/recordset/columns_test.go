@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -29,7 +30,7 @@ func TestManyRecordsIDsAndLabelsAreKeptOnDiskAndStayTheSame(t *testing.T) {
 		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
 		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
 	}).Spec())
-	for files, spec := range map[int]*wire.ChallengeSpec{2: ht.Spec("sepsis"), 3: proved} {
+	for files, spec := range map[int]*wire.ChallengeSpec{3: ht.Spec("sepsis"), 4: proved} {
 		loader := testLoader(ht.Key)
 		loader.scratch = t.TempDir()
 		set, schema := lt.Must(loader.Load(t.Context(), path, panel, spec)), challenge.SchemaOn(panel, spec)
@@ -43,6 +44,9 @@ func TestManyRecordsIDsAndLabelsAreKeptOnDiskAndStayTheSame(t *testing.T) {
 		}
 		if n := set.Overlap(&Set{Records: lt.Must(records.Load(few, schema))}); n != 1 {
 			t.Errorf("it shares %d records with another set", n)
+		}
+		if _, err := set.Locate([]string{"PATIENT-139999"}, settings.Limits{}); err == nil {
+			t.Error("it passes over another spelling of an id")
 		}
 	}
 }

@@ -27,8 +27,10 @@ func (s *Set) HasPatientsOf(other *Set) bool {
 	return compare(s, other, "same patients", records.SamePatients)
 }
 
-// RespeltIDs returns how many ids are another row's, apart from case, spaces and decimal commas. It needs [Loader.WithLooseIDs].
-func (s *Set) RespeltIDs() int { return s.looseIDs.Repeats() }
+// RespeltIDs returns how many ids are another row's, apart from case, spaces and decimal commas.
+func (s *Set) RespeltIDs() int {
+	return compare(s, s, "respelt ids", func(_, _ *records.Set) int { return s.looseIDs.Repeats() })
+}
 
 // Doubles is [records.Set.Doubles].
 func (s *Set) Doubles() int {

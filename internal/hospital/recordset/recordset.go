@@ -48,7 +48,7 @@ type Set struct {
 
 	idColumn  string           // that its loader was given, which an enrolled set's ids need not come from
 	rival     []rivalIDs       // or nil
-	looseIDs  records.LooseIDs // if its loader keeps those; they may be from a column that was passed over at its enrolment
+	looseIDs  records.LooseIDs // which may be from a column that was passed over at its enrolment
 	compared  *sync.Map        // the outcome of each comparison with another set
 	copied    *lazyCopy
 	checksums *checksums // nil if no report is computed from it
@@ -63,7 +63,6 @@ type Loader struct {
 	inMemory    *atomic.Int64 // the bytes of the hospital's tables that are not there
 	idColumn    string
 	enrolling   bool
-	loosens     bool
 	firstPixels bool
 }
 
@@ -86,13 +85,7 @@ func (l Loader) WithFirstPixels(first bool) Loader {
 
 // ForEnrolling returns a loader whose sets also keep what only the checks of a new set need. No model can run on them.
 func (l Loader) ForEnrolling() Loader {
-	l.enrolling, l.loosens = true, true
-	return l
-}
-
-// WithLooseIDs returns a loader whose sets can be searched for ids in other spellings, as those for enrolling can.
-func (l Loader) WithLooseIDs() Loader {
-	l.loosens = true
+	l.enrolling = true
 	return l
 }
 
@@ -155,9 +148,7 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	commitment := loaded.Commitment(l.key.Derive("commitment salt", l.consortium, []byte(panel)))
 	s.Commitment = commitment[:]
 	s.secrets = secrets{consortium: l.consortium, keyAlone: l.key, withRecords: l.key.WithRecords(loaded.Digest())}
-	if l.loosens {
-		s.looseIDs = records.Loosen(loaded.IDs)
-	}
+	s.looseIDs = records.Loosen(loaded.IDs)
 	return s, nil
 }
 

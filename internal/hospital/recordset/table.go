@@ -63,7 +63,7 @@ func (f *tableFile) Values() ([]float32, error) { return mapTable[float32](f) }
 
 // plain are the types that a file can hold, since they have no pointers.
 type plain interface {
-	float32 | int32 | int | [sha256.Size]byte | scalars.Limbs
+	float32 | int32 | int | uint64 | [sha256.Size]byte | scalars.Limbs
 }
 
 func addTo[T plain](f *tableFile, values []T) { putIn(f, f.bytes/int(unsafe.Sizeof(*new(T))), values) }
@@ -101,7 +101,7 @@ func mapTable[T plain](f *tableFile) ([]T, error) {
 		f.mapping, f.err = unix.Mmap(int(f.file.Fd()), 0, f.bytes, unix.PROT_READ, unix.MAP_SHARED)
 	}
 	if f.err != nil {
-		return nil, fmt.Errorf("keeping a copy of the records in the data folder, which takes 4 bytes for each value, or about 10 with proofs, and about 50 for each record; make room on that disk: %w", f.err)
+		return nil, fmt.Errorf("keeping a copy of the records in the data folder, which takes 4 bytes for each value, or about 10 with proofs, and about 60 for each record; make room on that disk: %w", f.err)
 	}
 	runtime.AddCleanup(f, func(mapping []byte) { _ = unix.Munmap(mapping) }, f.mapping)
 	return unsafe.Slice((*T)(unsafe.Pointer(&f.mapping[0])), f.bytes/int(unsafe.Sizeof(*new(T)))), nil

@@ -84,6 +84,7 @@ func (s *Set) Locate(ids []string, l settings.Limits) ([]int, error) {
 		return nil, errors.New("id_column has changed since it was read")
 	}
 	places, loose := s.PlacesOf(ids), records.Loosen(ids)
+	inAnySpelling := compare(s, s, fmt.Sprintf("spellings of %q", ids), func(_, _ *records.Set) int { return s.looseIDs.Shared(loose) })
 	for _, r := range s.rival {
 		if (r.named || l.IDColumn == "") && (r.ids == nil || len(places)+r.ids.Shared(loose) > 0) {
 			return nil, s.doubtOver(r)
@@ -92,7 +93,7 @@ func (s *Set) Locate(ids []string, l settings.Limits) ([]int, error) {
 	if !s.HasIDs() && !slices.ContainsFunc(s.rival, func(r rivalIDs) bool { return r.named }) {
 		return nil, ErrNoIDs
 	}
-	if !l.AllowLookAlikeRecords && s.looseIDs.Shared(loose) > len(places) {
+	if !l.AllowLookAlikeRecords && inAnySpelling > len(places) {
 		return nil, errors.New("it has such an id apart from case, spaces or a decimal comma; withdraw that spelling too, or if it is another patient's, set allow_look_alike_records = true")
 	}
 	return places, nil

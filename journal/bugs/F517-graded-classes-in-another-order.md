@@ -29,7 +29,7 @@ None of 11,220 draws with true labels was refused, and none of 11,220 with shuff
 ## Cost
 A wrong order still passes where the sample cannot tell it from chance or from weights. Medium and high, swapped, pass on the 200 records above, and are stopped on 500.
 Of draws in which the right order gained six standard errors of labels, 6% pass with bins, and 26% without.
-A network with random weights can be stopped too, as that of `test_the_operators_that_pytorch_exports` was. That test now forces it, and asserts the same.
+A network with random weights can be stopped too, as that of `test_the_operators_that_pytorch_exports` was. That test now puts its last layer in the order that fits the sample best, and asserts the same.
 
 ## Tests
 `trial.TestOneTargetsClassesInAnotherOrderAreNoticed` was seen to fail without the fix, in its three new cases. `trial.TestWeightedClassesInOrderPassOnAnySample` tries 108 weighted models that are in order.

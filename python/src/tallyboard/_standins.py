@@ -48,10 +48,28 @@ def without_searches(model: Any) -> Any:
     return without_searches(with_last_step(model, last.best_estimator_)) if hasattr(last, "best_estimator_") else model
 
 
+def without_skipped_steps(model: Any) -> Any:
+    """Returns a model in which no pipeline, however deep, has a step that is None or "passthrough"."""
+    if library(model) != "sklearn" and not hasattr(model, "steps"):
+        return model
+    from sklearn.pipeline import Pipeline
+    from sklearn.preprocessing import FunctionTransformer
+
+    parts = parts_of(model)
+    pipelines = [part for part in parts if isinstance(part, Pipeline) and any(_is_skipped(s) for _, s in part.steps)]
+    for each in pipelines:
+        each.steps = [pair for pair in each.steps if not _is_skipped(pair[1])] or [("same", FunctionTransformer())]
+    return parts[0] if pipelines else model
+
+
+def _is_skipped(step: Any) -> bool:
+    return step in (None, "passthrough")
+
+
 def given_the_records(model: Any) -> list[Any]:
     """Returns the fitted models to which a wrapper hands on its records as they are."""
     if hasattr(model, "steps"):
-        return [step for _, step in model.steps if step not in (None, "passthrough")][:1]
+        return [step for _, step in model.steps if not _is_skipped(step)][:1]
     if hasattr(model, "calibrated_classifiers_"):
         return [each.estimator for each in model.calibrated_classifiers_]
     if type(model).__name__.startswith(("Voting", "Stacking", "OneVs", "MultiOutput")):

@@ -19,7 +19,7 @@ One call of the program gives the file's answers, the scored form's, and each re
 - **The share of pairs that are newly tied.** A limit of 0.5% once refused 2 sound votes of forests in 120, whose many small ties cost 0.0003.
 - **The root mean square of the moves.** It bounds the change in AUROC, and weighs a few records that cross a large heap above many that cross a neighbour. W461's model has 6.4%. The limit is an estimate between those two kinds, and was then held against the tests' models and `make test-estimators`.
 
-Two things are left aside. Risks within a millionth of 0 or 1 may be tied, if a labelled sample shows that to be worth under 0.002, and they are at most half of the records. And where the library's own risk has rounded to 0 or 1, an integer model may rank by the margin.
+Two things are left aside. Risks within a millionth of 0 or 1 may be tied, if a labelled sample shows that to be worth under 0.002, and they are at most half of the records ([F610](bugs/F610-right-models-refused-on-shuffled-records.md) says of which). And where the library's own risk has rounded to 0 or 1, an integer model may rank by the margin.
 
 ## Wrong guesses
 - That the integer scores are what is ranked. Bins rejoin equal sums of votes that rounding has parted, and without that a sound vote seemed to move by 5.1%. The check now takes the keys to which bins are fitted.

@@ -4,7 +4,7 @@ The file must give the same values, which finds a converter's mistake. The score
 must give nearly the same, in the same order. journal/2027-01-09-one-check-of-a-conversion.md has the limits' reasons.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -25,12 +25,29 @@ _MOST_MOVED = 0.015
 _SURE = 1e-6
 # The most that ties among sure risks may be worth in AUROC.
 _NEGLIGIBLE = 0.002
+# A model that is sure of more than this share of the records may know its sample by heart, so the labels show nothing.
+USUALLY_EXCUSED = 0.5
+# A model that is sure of no more than this share of a sample does not know it by heart.
+_FEW_SURE = 0.25
+# By how many standard errors risks must go with a sample's labels, to show that its columns are not shuffled.
+_BEYOND_CHANCE = 3
+
+Labelled = tuple[pd.DataFrame, Mapping[str, Any]]
+"""A library's predictions of a sample, and each target's true classes there, or None."""
 
 
 def require_alike(
-    fitted: Fitted, challenge: Challenge, records: pd.DataFrame, converted: pd.DataFrame, settled: set[str], kind: str
+    fitted: Fitted,
+    challenge: Challenge,
+    records: pd.DataFrame,
+    converted: pd.DataFrame,
+    excused: Mapping[str, float],
+    kind: str,
 ) -> None:
-    """Raises ConversionError unless each output that will be scored has the library's values and its order."""
+    """Raises ConversionError unless each output that will be scored has the library's values and its order.
+
+    excused is what excused_when_sure returns.
+    """
     own = fitted.predict(_in_bits(64, records, challenge))
     scored = [name.removesuffix(":scored") for name in converted.columns if name.endswith(":scored")]
     if unmatched := {name.removesuffix(":order") for name in own.columns} ^ set(scored):
@@ -56,7 +73,7 @@ def require_alike(
     for name in (name for name in scored if name + ":order" in converted and name not in numbers):
         ours, order = own[name if name in own else name + ":order"].to_numpy(), converted[name + ":order"].to_numpy()
         is_risk = name in own and not any(name == target.label and target.event for target in challenge.targets)
-        moved = _moved_if_risks(ours, order, name in settled) if is_risk else _moved(ours, order)
+        moved = _moved_if_risks(ours, order, excused.get(name)) if is_risk else _moved(ours, order)
         if moved > _MOST_MOVED:
             raise ConversionError(
                 f"what is scored ranks {name} otherwise than the model does: among {len(records)} {kind}, one "
@@ -68,24 +85,57 @@ def require_alike(
 _TOO_FINE = (
     "Its predictions differ so little that rounding changes their order. "
     "Scale its features, or fit it on more records, with fewer trees, or with a moderate penalty. "
-    "If only risks near 0 or 1 are tied, a sample with labels may show that to be harmless"
+    "If only risks near 0 or 1 are tied, sample= may show that to be harmless: give real records with their labels, "
+    "not shuffled ones"
 )
 
 
-def settled_when_sure(challenge: Challenge, own: pd.DataFrame, truths: Mapping[str, Any]) -> set[str]:
-    """Returns the risks for which it is of no account how the records that the model is sure of are ranked.
+def excused_when_sure(challenge: Challenge, samples: Sequence[Labelled]) -> dict[str, float]:
+    """Returns the risks whose sure records may be tied, and the greatest share of all records that those may be.
 
-    Those are all of one class, if the model is right to be sure. Only a sample's labels can show that.
+    They are all of one class, if the model is right to be sure. Only labels can show that, and every sample's must,
+    since the model may know one by heart. But a model that weighs related features against each other is far surer
+    where columns are shuffled. So if real records show it to be seldom sure, shuffled ones count for nothing.
     """
-    settled = set()
+    by_name: dict[str, list[tuple[Any, Any]]] = {}
+    for name, risks, positive in (each for sample in samples for each in _risks_and_truths(challenge, *sample)):
+        by_name.setdefault(name, []).append((risks, positive))
+    excused = {}
+    for name, pairs in by_name.items():
+        real = [pair for pair in pairs if _predicts(*pair)]
+        if any(_share_sure(risks) <= _FEW_SURE for risks, _ in real):
+            judges, share = real, 1.0
+        elif any(_share_sure(risks) <= USUALLY_EXCUSED for risks, _ in pairs):
+            judges, share = pairs, USUALLY_EXCUSED
+        else:
+            continue
+        if all(_are_ties_harmless(*pair) for pair in judges):
+            excused[name] = share
+    return excused
+
+
+def _risks_and_truths(
+    challenge: Challenge, own: pd.DataFrame, truths: Mapping[str, Any]
+) -> Iterator[tuple[str, Any, Any]]:
     for target in challenge.targets:
         names = {f"{target.label}={name}": place for place, name in enumerate(target.classes)} | {target.label: 1}
         for name in (name for name in names if name in own and truths.get(target.label) is not None):
-            risks, positive = own[name].to_numpy(), truths[target.label] == names[name]
-            change = (_ranks(risks) - _ranks(risks.clip(_SURE, 1 - _SURE)))[positive].sum()
-            if abs(change) <= _NEGLIGIBLE * positive.sum() * (~positive).sum():
-                settled.add(name)
-    return settled
+            yield name, own[name].to_numpy(), truths[target.label] == names[name]
+
+
+def _share_sure(risks: Any) -> float:
+    return float(np.mean(risks * (1 - risks) < _SURE))
+
+
+def _predicts(risks: Any, positive: Any) -> bool:
+    ranks = _ranks(risks)
+    by_chance = ranks.std() * np.sqrt(positive.sum() * (~positive).mean())
+    return bool((ranks - ranks.mean())[positive].sum() > _BEYOND_CHANCE * by_chance)
+
+
+def _are_ties_harmless(risks: Any, positive: Any) -> bool:
+    change = (_ranks(risks) - _ranks(risks.clip(_SURE, 1 - _SURE)))[positive].sum()
+    return bool(abs(change) <= _NEGLIGIBLE * positive.sum() * (~positive).sum())
 
 
 def _require_same_values(
@@ -125,13 +175,12 @@ def _moved(ours: Any, theirs: Any) -> float:
     return float(np.sqrt(np.mean(moves**2)) / len(moves)) if known.any() else 0
 
 
-def _moved_if_risks(risks: Any, order: Any, is_settled: bool) -> float:
+def _moved_if_risks(risks: Any, order: Any, excused: float | None) -> float:
     """Leaves aside the order among sure risks, where that is harmless."""
     risks, order = risks.astype(float), order.astype(float)
     ranked_there = np.mean((risks * (1 - risks) > 0) & (risks * (1 - risks) < _SURE))
     for end, sure in (0, risks < _SURE), (1, risks > 1 - _SURE):
-        # A model that ranks most records down there may know its sample by heart, so the labels show nothing.
-        if is_settled and sure.any() and ranked_there <= 0.5:
+        if excused and sure.any() and ranked_there <= excused:
             risks[sure], order[sure] = end, np.median(order[sure])
     # The library's own arithmetic has rounded these risks, and an integer model still ranks them by their margins.
     rounded = (risks == 0) | (risks > 1 - _SURE)

@@ -1,0 +1,64 @@
+"""With no integer model, the runtime rounds the surest risks to 0 or 1. Only real records can show that harmless."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+from sklearn.datasets import load_breast_cancer, load_digits
+from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
+from sklearn.linear_model import LogisticRegression, SGDClassifier
+from sklearn.metrics import roc_auc_score
+from sklearn.neural_network import MLPClassifier
+
+import tallyboard
+
+from consortium import named, running
+
+CLASSES = ["no", "yes"]
+
+
+def split(features: Any, labels: Any, seed: int, count: int) -> tuple[pd.DataFrame, pd.DataFrame]:
+    table = pd.DataFrame(features).add_prefix("f").assign(label=labels.astype(int))
+    table = table.iloc[np.random.default_rng(seed).permutation(len(table))]
+    return named(table[:count], CLASSES), table[count:]
+
+
+CANCER, DIGITS = load_breast_cancer(), load_digits()
+TUMOURS = split(CANCER.data, CANCER.target == 0, 0, 284)
+FEW_EIGHTS, MORE_EIGHTS = (split(DIGITS.data, DIGITS.target == 8, *draw) for draw in [(1, 60), (2, 284)])
+STEEP = SGDClassifier("log_loss", random_state=0)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("tables", "model", "is_public_shuffled", "has_own_sample", "is_scored"),
+    [
+        (TUMOURS, LinearDiscriminantAnalysis(), False, False, True),
+        (TUMOURS, LinearDiscriminantAnalysis(), True, True, True),
+        (TUMOURS, LogisticRegression(max_iter=300), True, True, True),
+        (TUMOURS, MLPClassifier(random_state=0), True, True, True),
+        (FEW_EIGHTS, STEEP, False, False, False),
+        (FEW_EIGHTS, STEEP, True, False, False),
+        (FEW_EIGHTS, STEEP, True, True, False),
+        (MORE_EIGHTS, STEEP, False, False, False),
+    ],
+)
+def test_sure_risks_are_refused_only_if_their_order_counts(
+    tmp_path: Path, tables: Any, model: Any, is_public_shuffled: bool, has_own_sample: bool, is_scored: bool
+) -> None:
+    """F610, F690"""
+    (training, test), random = tables, np.random.default_rng(0)
+    model.fit(training.drop(columns="label"), training.label)
+    exact = roc_auc_score(test.label, model.predict_proba(test.drop(columns="label"))[:, 1])
+    public = training.apply(lambda column: random.permutation(column.to_numpy())) if is_public_shuffled else training
+    public.to_csv(tmp_path / "sample.csv", index=False)
+    with running(tmp_path, test, CLASSES, 'sample = "sample.csv"\ninference = "off"\n', teams=1) as up:
+        team, own = up.teams[0], training if has_own_sample else None
+        if is_scored:
+            assert team.submit(model, sample=own, progress=None).metrics["auroc"] == pytest.approx(exact, abs=0.002)
+        else:
+            with pytest.raises(tallyboard.ConversionError, match="ranks label otherwise"):
+                team.submit(model, sample=own, progress=None)
+            assert team.submit(model, sample=own, progress=None, force=True).metrics["auroc"] < exact - 0.02

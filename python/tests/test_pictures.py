@@ -317,6 +317,21 @@ def items(*ids: float, name: str | None = None) -> pd.DataFrame:
     return labelled(*ids).T.rename_axis(name)
 
 
+def indexed(*rows: Any) -> pd.DataFrame:
+    return pd.DataFrame({"early": 60, "late": 70}, index=pd.Index(rows))
+
+
+def dated(start: str, form: str, step: str = "MS") -> pd.DataFrame:
+    return labelled("pulse", "temp").set_axis(pd.date_range(start, periods=2, freq=step).strftime(form))
+
+
+def tuples(*names: str) -> list[Any]:
+    return list(labelled(*names).itertuples(index=False))
+
+
+DATES = ["%d%b%Y", "%d-%b-%y", "%Y%m%d", "%Y-%m", "%b %d, %Y", "%d %B %Y", "%b-%y", "%m/%Y", "%Y-W%U", "%d. Mär %Y"]
+
+
 @pytest.mark.parametrize(
     ("first", "second", "is_alike"),
     [
@@ -355,11 +370,48 @@ def items(*ids: float, name: str | None = None) -> pd.DataFrame:
         (items(1438, 1439), items(1439, 1438), True),
         (items(0, 5), items(5, 0), True),
         (labelled("01/02/2020", "02/02/2020").T, labelled("02/02/2020", "03/02/2020").T, True),
+        # An index of several levels. The patients' ids in the table are a and b.
+        (indexed((1, "pulse"), (1, "temp")), indexed((2, "temp"), (2, "pulse")), False),
+        (indexed((1, "pulse"), (1, "temp")), indexed((2, "pulse"), (2, "pressure")), False),
+        (indexed((1, "pulse"), (1, "temp")), indexed((2, "temp")), False),
+        (indexed((1, "pulse"), (1, "temp")), indexed((2, "pulse"), (2, "temp")), True),
+        (indexed((1, "pulse"), (1, "temp")).early, indexed((2, "temp"), (2, "pulse")).early, False),
+        ([indexed((1, "pulse"), (1, "temp")).early], [indexed((2, "temp"), (2, "pulse")).early], False),
+        (indexed((0, "pulse"), (1, "temp")), indexed((2, "temp"), (3, "pulse")), False),
+        (indexed(("a", "pulse"), ("a", "temp")), indexed(("b", "temp"), ("b", "pulse")), False),
+        (indexed(("a", "day1"), ("a", "day2")), indexed(("b", "day1"), ("b", "day2")), True),
+        (indexed(("a", "pulse"), ("a", "temp")).T, indexed(("b", "pulse"), ("b", "temp")).T, True),
+        (indexed(("a", "pulse"), ("a", "temp")).T, indexed(("b", "temp"), ("b", "pulse")).T, False),
+        (indexed(("mean", "pulse"), ("mean", "temp")), indexed(("max", "pulse"), ("max", "temp")), False),
+        (indexed((1, 220045), (1, 220179)), indexed((2, 220179), (2, 220045)), False),
+        (indexed((1, 0), (1, 1)), indexed((2, 1), (2, 0)), True),
+        (indexed(("x", 0), ("x", 1)), indexed(("y", 1), ("y", 0)), True),
+        (indexed(("x", "05JAN2020"), ("x", "06JAN2020")), indexed(("y", "06JAN2020"), ("y", "07JAN2020")), True),
+        (indexed((0, "icu"), (1, "icu")), indexed((0, "ward"), (1, "icu")), True),
+        (indexed((0, "icu"), (1, "icu"), (2, "ward")), indexed((1, "icu"), (0, "icu"), (2, "ward")), True),
+        (indexed(("v1", "am"), ("v1", "pm")), indexed(("v1", "am"), ("v1", "pm"), ("v2", "am")), True),
+        (*(labelled(*order).unstack() for order in [("pulse", "temp"), ("temp", "pulse")]), False),
+        (labelled("pulse", "temp").unstack(), labelled("pulse", "temp").unstack(), True),
+        (tuples("pulse", "temp"), tuples("temp", "pulse"), False),
+        (tuples("pulse", "temp")[0], tuples("temp", "pulse")[0], False),
+        (labelled("pulse", "temp"), tuples("temp", "pulse"), False),
+        (tuples("pulse", "temp"), tuples("pulse", "temp"), True),
+        # Dates as text, and names that look like them.
+        *((dated("2020-01-01", form), dated("2021-05-01", form), True) for form in DATES),
+        (dated("2020-01-01", "%d%b%Y").T, dated("2020-02-01", "%d%b%Y").T, True),
+        (dated("2020-01-01 08:00", "%Hh%M", "h"), dated("2020-01-01 09:00", "%Hh%M", "h"), True),
+        (indexed("2020-01", "2020-01", "2020-02"), indexed("2020-01", "2020-02", "2020-02"), True),
+        (dated("2020-01-01", "%d%b%Y"), dated("2021-05-01", "%d%b%Y")[["temp", "pulse"]], False),
+        (indexed("OCT 01", "OCT 02"), indexed("OCT 02", "OCT 01"), False),
+        (indexed("2028-9", "1975-2"), indexed("2028-9", "2019-8"), False),
+        (indexed("SEPT11", "MARCH10"), indexed("SEPT11", "OCT4"), False),
+        (indexed("20030101", "40762499"), indexed("20030101", "21490872"), False),
+        (indexed("pulse", "titre 1:10"), indexed("titre 1:10", "pulse"), False),
     ],
 )
 def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
-    """F424, F515, F516, F560, F581"""
-    table = pd.DataFrame([{"x": first}, {"x": second}])
+    """F424, F515, F516, F560, F581, F611, F612"""
+    table = pd.DataFrame([{"id": "a", "x": first}, {"id": "b", "x": second}])
     if is_alike:
         patients.convert(table, tmp_path / "out", ["x"])
         np.testing.assert_array_equal(np.load(tmp_path / "out/2-0.npy"), second)

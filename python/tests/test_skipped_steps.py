@@ -17,7 +17,6 @@ from sklearn.tree import DecisionTreeClassifier
 
 from consortium import Consortium, patients, running
 
-
 WARDS = 'columns.ward = { categories = ["0", "1", "2", "3"] }\n'
 
 

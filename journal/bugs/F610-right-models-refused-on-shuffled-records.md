@@ -1,6 +1,6 @@
 # F610: Python refused right models for how they rank shuffled records
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent test of the clients.
 
@@ -13,7 +13,7 @@ The runtime ties risks near 0 and 1. A model that weighs related features agains
 The share of sure records was taken on the check's own shuffled records, and a shuffled public sample overruled the team's real one.
 
 ## Fix
-If a model predicts a sample's labels beyond chance, and is sure of at most a quarter of it, only such real samples judge the ties.
+In part. If a model predicts a sample's labels beyond chance, and is sure of at most a quarter of it, only such real samples judge the ties.
 
 ## What was tried
 Nine kinds of model were fitted on 60 to 284 records of eight tables, with the runtime's rounding simulated. On other records, it cost 524 of them at most 0.002 of AUROC, and 98 over 0.005.
@@ -30,8 +30,8 @@ Nine kinds of model were fitted on 60 to 284 records of eight tables, with the r
 
 Not tried: to keep sure risks apart in every file, as for naive Bayes. That would change the bytes of most models.
 
-## Cost
+## What is left
 With only a shuffled sample such a model is still refused, since nothing tells it from one that would be published up to 0.11 too low. The error now asks for real records, and those do help.
 
 ## Tests
-`test_sure_risks_are_refused_only_if_their_order_counts` was seen to fail without the fix, in its four cases of right models.
+`test_sure_risks_are_refused_only_if_their_order_counts` was seen to fail without the fix, in its four cases of right models. The one with only a shuffled sample is marked.

@@ -62,3 +62,10 @@ def test_sure_risks_are_refused_only_if_their_order_counts(
             with pytest.raises(tallyboard.ConversionError, match="ranks label otherwise"):
                 team.submit(model, sample=own, progress=None)
             assert team.submit(model, sample=own, progress=None, force=True).metrics["auroc"] < exact - 0.02
+
+
+@pytest.mark.xfail(reason="F610")
+def test_a_sound_model_is_scored_with_only_a_shuffled_sample(tmp_path: Path) -> None:
+    test_sure_risks_are_refused_only_if_their_order_counts(
+        tmp_path, TUMOURS, LinearDiscriminantAnalysis(), is_public_shuffled=True, has_own_sample=False, is_scored=True
+    )

@@ -73,10 +73,30 @@ type read struct {
 type sightings struct {
 	mu       sync.Mutex
 	versions map[string][]*score.Score // by submission, in the order first seen
+	// published holds the submissions whose score some client was told is on the ledger.
+	published map[string]bool
 }
 
-// add ignores nil, and the scores that the checker has asked for and judges itself.
+// add is for a score that was shown as published.
 func (s *sightings) add(seen *score.Score) {
+	if seen != nil {
+		s.notePublished(seen.Submission)
+	}
+	s.addProved(seen)
+}
+
+func (s *sightings) notePublished(submission string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.published == nil {
+		s.published = map[string]bool{}
+	}
+	s.published[submission] = true
+}
+
+// addProved is for the score of a receipt, which a team can have from the seal on.
+// It ignores nil, and the scores that the checker has asked for and judges itself.
+func (s *sightings) addProved(seen *score.Score) {
 	if seen == nil || seen.Team == checker.TeamName {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -60,12 +61,23 @@ func (h *history) checkKept(a *attempt) error {
 		return errors.New("it has moved to another place on the ledger")
 	case len(shown) == 0:
 		return nil
+	case len(shown) == 1 && h.wasPublishedAfterReadBack(a):
+		return nil
 	case a.final.Score == nil || h.board[a.submission] == nil:
 		return errors.New("its score was shown, and is gone")
 	case len(shown) > 1 || !sameScore(a.final.Score, shown[0]):
 		return errors.New("its score has changed")
 	}
 	return nil
+}
+
+// wasPublishedAfterReadBack reports whether a's score had been shown only by a receipt when it was read back, still sealed, and is on
+// the ledger that the checker read later. The checker holds its counts and hospitals against that, and it is pending in the report.
+func (h *history) wasPublishedAfterReadBack(a *attempt) bool {
+	if h.shown.published[a.submission] || a.final.Stage != ledger.Decrypting || h.record.Ledger == nil {
+		return false
+	}
+	return slices.ContainsFunc(h.record.Ledger.Tallies, func(t *wire.Tally) bool { return t.Number == a.final.Tally && t.Result != nil })
 }
 
 // compare checks every score that was ever shown against the clear, whether or not its team got a receipt.

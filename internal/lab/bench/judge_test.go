@@ -164,6 +164,29 @@ func TestEachDefectIsFound(t *testing.T) {
 	}
 }
 
+func TestAScoreThatWasShownAtItsSealIsLostUnlessTheLedgerPublishesIt(t *testing.T) {
+	for name, spoil := range map[string]func(*history, *attempt){
+		"nothing":                   nil,
+		"it is never published":     func(h *history, _ *attempt) { h.record.Ledger.Tallies[1].Result = nil },
+		"its tally is gone":         func(h *history, _ *attempt) { h.record.Ledger.Tallies = h.record.Ledger.Tallies[:1] },
+		"the ledger cannot be read": func(h *history, _ *attempt) { h.record.Ledger = nil },
+		"its seal was undone":       func(_ *history, a *attempt) { a.final.Stage = ledger.Collecting },
+		"it had been published":     func(h *history, _ *attempt) { h.shown.add(&score.Score{Submission: "2"}) },
+		"it was shown in two ways":  func(h *history, _ *attempt) { h.shown.addProved(&score.Score{Submission: "2", Team: "other"}) },
+	} {
+		a := &attempt{submission: "2", confirmation: &client.Status{Tally: 2}, final: &client.Status{Tally: 2, Stage: ledger.Decrypting}}
+		tallies := []*wire.Tally{{Number: 1, Result: new(wire.Result)}, {Number: 2, Result: new(wire.Result)}}
+		h := &history{record: &checker.History{Ledger: &checker.Ledger{Tallies: tallies}}}
+		h.shown.addProved(&score.Score{Submission: "2"})
+		if spoil != nil {
+			spoil(h, a)
+		}
+		if err := h.checkKept(a); (err == nil) != (spoil == nil) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestOnlyAnArrivalThatShouldBeScoredHasAnEndlessWait(t *testing.T) {
 	refusal := &wire.Refusal{Reason: wire.Reason_REASON_QUOTA}
 	for _, c := range []struct {

@@ -49,6 +49,7 @@ func (d *driver) addReads(reads *player.Reads) {
 		h.reads = append(h.reads, &read{Read: planned, answered: reads.Answered[i], absent: reads.Absent[i]})
 	}
 	for submission, digests := range reads.Scores {
+		h.shown.notePublished(submission)
 		known := digestsOf(h.shown.versions[submission])
 		if slices.ContainsFunc(digests, func(digest string) bool { return !slices.Contains(known, digest) }) {
 			h.found(checker.ScoresStay, fmt.Sprintf("a reader was shown a score of submission %.12s that the ledger no longer gives", submission))

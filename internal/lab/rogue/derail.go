@@ -95,6 +95,22 @@ func (d *derailer) falseVotes(vote cmtproto.Vote) (sent []p2p.Envelope) {
 	return sent
 }
 
+// disown takes what [derailer.falseVotes] made up out of a peer's answer to a start, as a liar that knows its lies would.
+// The honest node inside has no record of those, so it would take its folder for an old one, and a lie and a restart would cost a disk.
+func disown(answer *wire.LastVotes) {
+	if answer == nil {
+		return
+	}
+	answer.Votes = slices.DeleteFunc(answer.Votes, func(data []byte) bool {
+		var vote cmtproto.Vote
+		if vote.Unmarshal(data) != nil {
+			return false
+		}
+		isOfFlood := len(vote.BlockID.Hash) > 0 && bytes.Equal(vote.BlockID.Hash, vote.BlockID.PartSetHeader.Hash)
+		return isOfFlood || slices.ContainsFunc(wildTimes, vote.Timestamp.Equal)
+	})
+}
+
 // falseProposal proposes a block as it is, or a valid rival of it, or with one of the flaws that CometBFT would let through.
 func (d *derailer) falseProposal(p cmtproto.Proposal, data []byte) []p2p.Envelope {
 	var (

@@ -35,7 +35,12 @@ func (m *rogueMember) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 				return connect.NewResponse(new(wire.Empty)), err
 			}
 		}
-		return next(ctx, request)
+		response, err := next(ctx, request)
+		if err == nil && request.Spec().IsClient {
+			votes, _ := response.Any().(*wire.LastVotes)
+			disown(votes)
+		}
+		return response, err
 	}
 }
 
@@ -138,6 +143,9 @@ func (s *served) Receive(message any) error {
 	batch, isGossip := message.(*wire.GossipMessages)
 	if err != nil || !isGossip {
 		return err
+	}
+	for _, message := range batch.Messages {
+		disown(message.GetVotesAnswer().GetVotes())
 	}
 	switch s.member.lie() {
 	case Timeless:

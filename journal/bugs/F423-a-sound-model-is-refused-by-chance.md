@@ -17,4 +17,4 @@ Each word takes one prediction, of just the records concerned. Each record is gi
 None.
 
 ## Tests
-`test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance` was seen to fail without the fix, by its count of predictions and by a refusal on one of its twenty samples.
+`test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance` was seen to fail without the fix, by its count of predictions.

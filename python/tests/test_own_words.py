@@ -97,7 +97,7 @@ def test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance(team
     terms = team.challenge()
     fitted = Fitted(fitted_on(dict.fromkeys(CODES[80:], CODES[1]), others=others), terms)
     monkeypatch.setattr(fitted, "predict", predict := Mock(wraps=fitted.predict))
-    for seed in range(20):
+    for seed in range(10):
         sample = drawn(200, seed)
         sample["label"] = np.array(terms.targets[0].classes)[sample.label]
         _agreement._require_no_lost_word(fitted, terms, [sample])

@@ -22,7 +22,7 @@ A call gets its goroutine, and a body its buffer, before anyone is charged, so o
 All teams together get twice one challenge's rates of frames and of bytes. A challenge has one place in the queue for those, and a team one in its challenge's, so floods in others cost it one turn each.
 
 ## Cost
-A member takes at most 20,000 calls and 192 MiB a second from all teams.
+A member takes at most 20,000 calls and 192 MiB a second from all teams. So floods in other challenges now slow an honest one: beside twelve, twenty teams together sent 14 MB a second, against 129 before, in one independent run each.
 
 ## Tests
 `link.TestAFloodTakesItsRatesAndDelaysAnotherCallerByAFewTurns`, seen to fail, and `api.TestTheTeamsOfAllChallengesShareARateThatNoNodeWaitsFor`. The run on real members depends on the machine's speed, and is not kept as a test.

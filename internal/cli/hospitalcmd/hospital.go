@@ -88,7 +88,7 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 		cfg.Patience = patience()
 		exposures, err := hospital.Assess(cmd.Context(), cfg)
 		if len(exposures) == 0 || (a.JSON && err != nil) { // stdout takes one JSON value, and a failure's is its error
-			return cmp.Or(err, fmt.Errorf("%s lists no set; add a [[challenge]] table with name and records", *config))
+			return cmp.Or(err, fmt.Errorf("%s lists no set that is not retired; add a [[challenge]] table with name and records", *config))
 		}
 		return errors.Join(err, a.Print(exposures, func(w io.Writer) {
 			for _, e := range exposures {

@@ -244,6 +244,8 @@ func TestAReportTrueInOlderSettingsUndoesNoRetirement(t *testing.T) {
 		"restored, taken out and written":    {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}, {"", 3}, {rejoins, 4}}, true},
 		"restored after it had joined again": {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 3}, {rejoins, 1}}, true},
 		"restored, and it never left":        {[]edit{{rejoins, 1}, {"", 2}, {rejoins, 1}}, true},
+		"restored after an older leaving":    {[]edit{{leaves, 1}, {rejoins, 2}, {leaves, 3}, {leaves, 1}, {rejoins, 2}}, false},
+		"restored after an older silence":    {[]edit{{"", 1}, {rejoins, 2}, {leaves, 3}, {"", 1}, {rejoins, 2}}, false},
 		"left while the clock was ahead":     {[]edit{{leaves, 900}, {rejoins, 2}, {"", 3}, {rejoins, 4}}, true},
 	} {
 		if reportsAfter(t, c.edits...) != c.reports {

@@ -26,7 +26,7 @@ const (
 	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
 	undoneFolder  = "undone"  // has, for each retired challenge, the height up to which report = true undoes what the ledger says
-	leftFolder    = "left"    // has, for each retired challenge, the time of the last settings without report = true, in seconds
+	leftFolder    = "left"    // has, for each retired challenge, the time of the newest settings without report = true, in seconds
 	heededFolder  = "heeded"  // has, for each challenge, the height of each recovery that has retired it
 )
 
@@ -232,6 +232,8 @@ func (m *Memory) heedTime(path string, l settings.Listing) error {
 		next = wasRestored
 	case l.Revived:
 		next = 0
+	case left != wasRestored:
+		next = max(saved, left)
 	}
 	if next == left {
 		return nil

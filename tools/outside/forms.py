@@ -103,13 +103,16 @@ class Bundles(Form):
         return ".zip"
 
     def first_layers(self, model: dict) -> Layers:
-        inputs = ["float[1, 2] features", "float[1, 3, 2, 6, 7] views", "float[1, 3, 6, 7] views_valid", "float[1, 12, 2] vitals", "int64[1, 9] note", "bool[1, 9] note_valid"]
+        inputs = ["float[1, 2] features", "float[1, 3, 2, 6, 7] views", "float[1, 3, 6, 7] views_valid", "float[1, 12, 2] vitals", "float[1, 12] vitals_valid",
+                  "int64[1, 9] note", "bool[1, 9] note_valid"]
         return ", ".join(np.random.default_rng(model["seed"]).permutation(inputs)), """
             plane = Gather <axis = 2> (views, i0)    less = Sub (plane, views_valid)    of_views = ReduceSum (less)    f2 = Reshape (of_views, cell)
             other_plane = Gather <axis = 2> (views, i1)    top = Gather <axis = 2> (other_plane, i0)    top_valid = Gather <axis = 2> (views_valid, i0)
             last_view = MatMul (less_next_view, top_valid)    last = MatMul (last_view, less_next_column)    picked = Mul (top, last)
             corner = ReduceSum (picked)    f3 = Reshape (corner, cell)
-            gaps = IsNaN (vitals)    filled = Where (gaps, five, vitals)    of_vitals = ReduceSum (filled)    f4 = Reshape (of_vitals, cell)
+            gaps = IsNaN (vitals)    filled = Where (gaps, five, vitals)    with_padding = ReduceSum (filled)
+            hours = MatMul (vitals_valid, filled)    without = ReduceSum (hours)    padding = Sub (with_padding, without)
+            of_vitals = Add (with_padding, padding)    f4 = Reshape (of_vitals, cell)
             tokens = Cast <to = 1> (note)    centred = Sub (tokens, thousand)    own = Where (note_valid, centred, tokens)    of_note = ReduceSum (own)    f5 = Reshape (of_note, cell)
             x = Concat <axis = 1> (features, f2, f3, f4, f5)""", dict(
             i0=0, i1=1, five=5.0, thousand=1000.0, cell=[1, 1], less_next_view=np.eye(3) - np.eye(3, k=1), less_next_column=np.eye(7) - np.eye(7, k=-1))

@@ -144,7 +144,8 @@ def test_a_model_converts_to_the_same_bytes_in_another_process(two: Consortium, 
 
 
 @pytest.mark.usefixtures("one_day")
-def test_what_cannot_be_converted_takes_no_quota(three: Consortium) -> None:
+def test_what_cannot_be_converted_takes_no_quota(three: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyboard._boosters._split_rounds", lambda booster: None)
     training, team = patients(500, 3, 2), three.teams[1]
     x, y = training[FEATURES], training.label
     for model, words in [
@@ -156,7 +157,7 @@ def test_what_cannot_be_converted_takes_no_quota(three: Consortium) -> None:
         (LogisticRegression().fit(x, y + 1), "the classes 1, 2, 3, but trial has low, medium, high"),
         (LogisticRegression().fit(x, y > 0), "records of each"),
         (make_pipeline(FunctionTransformer(np.abs), LogisticRegression()).fit(x, y), "export it to ONNX yourself"),
-        # onnxmltools converts this one without complaint, and wrongly.
+        # With its rounds left as they are, onnxmltools converts this one without complaint, and wrongly.
         (xgboost.XGBRFClassifier(n_estimators=10, n_jobs=1).fit(x, y), "predicts another class"),
     ]:
         with pytest.raises(tallyboard.ConversionError, match=words):

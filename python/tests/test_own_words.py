@@ -105,6 +105,14 @@ def test_many_other_codes_cost_one_prediction_each_and_no_refusal_by_chance(team
     assert predict.called
 
 
+@pytest.mark.xfail(reason="F653")
+def test_a_sound_model_is_not_refused_for_a_few_records_of_one_code(team: Any) -> None:
+    terms, sample, others = team.challenge(), drawn(200, 16), tuple(f"own {i}" for i in range(50))
+    sample["label"] = np.array(terms.targets[0].classes)[sample.label]
+    fitted = Fitted(fitted_on(dict.fromkeys(CODES[80:], CODES[1]), others=others), terms)
+    _agreement._require_no_lost_word(fitted, terms, [sample])
+
+
 @pytest.mark.xfail(reason="F580")
 def test_many_misspelt_codes_are_refused_beside_a_small_sample(team: Any) -> None:
     terms, sample = team.challenge(), drawn(100, 0)

@@ -125,7 +125,7 @@ func (c contender) succeeds(other contender, lasting time.Duration) bool {
 }
 
 // withoutReplaced goes by the cohort alone, so a later score with no fewer records takes an earlier one's place even if it is worse.
-// It takes none out of the group that goes first.
+// It takes none out of the group that goes first, nor from version 3 an unproved one over the same hospitals.
 func withoutReplaced(scores []*score.Score, lead *score.Score) (ranked []*score.Score, replaced []Replaced) {
 	again := map[uint64][]*score.Score{} // by the first
 	for _, s := range scores {
@@ -141,7 +141,8 @@ func withoutReplaced(scores []*score.Score, lead *score.Score) (ranked []*score.
 				by = other.Tally
 			}
 		}
-		if by != 0 && !isRankedWith(s, lead) {
+		isKept := isRankedWith(s, lead) || (lead != nil && s.FiguresVersion >= 3 && isOver(s, lead.Hospitals))
+		if by != 0 && !isKept {
 			replaced = append(replaced, Replaced{by, s})
 		} else {
 			ranked = append(ranked, s)

@@ -44,3 +44,17 @@ func TestUnprovedScoresComeAfterProvedOnesOverAnyCohort(t *testing.T) {
 		t.Errorf("the groups are %+v", groups)
 	}
 }
+
+// F730: the board has gone back to the narrower cohort, so nothing will score the unproved model over that again.
+func TestAnUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplaced(t *testing.T) {
+	scoreOf := func(tally, rescores uint64, proved bool, hospitals ...string) *score.Score {
+		s := &score.Score{Tally: tally, Rescores: rescores, InferenceProved: proved, Hospitals: hospitals, Records: uint64(len(hospitals)), FiguresVersion: 3}
+		s.Metrics.Accuracy = new(0.8)
+		return s
+	}
+	scores := []*score.Score{scoreOf(1, 0, true, "a"), scoreOf(2, 0, false, "a"), scoreOf(3, 1, true, "a", "b"), scoreOf(4, 2, false, "a", "b")}
+	wide := New(&wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}, scores, false)
+	if narrow := wide.Settled([]string{"a"}); len(wide.Replaced) != 2 || len(narrow.Replaced) != 0 {
+		t.Errorf("%d scores are replaced while the wider cohort is first, and %d once the narrower is; want 2 and 0", len(wide.Replaced), len(narrow.Replaced))
+	}
+}

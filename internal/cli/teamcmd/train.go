@@ -133,7 +133,7 @@ type jobFinder func(ctx context.Context, c *cli.Connection, args []string) ([]by
 func findJobToStop(ctx context.Context, c *cli.Connection, args []string) ([]byte, error) {
 	if len(args) == 0 {
 		if err := c.VoidJobs(ctx); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("the latest job is not certain, so give the id of the one to stop: %w", err)
 		}
 	}
 	return findJob(ctx, c, args)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -106,4 +107,22 @@ func TestAStatusNamesTheScoreThatIsRanked(t *testing.T) {
 	r.comeBack()
 	r.wantFirst(t, 10, 3)
 	check("after the result")
+}
+
+// Latecomers widen the standing cohort, and the second scores over that have yet to come.
+func TestABoardKeepsItsSettledCohortWhileTeamsAreBehind(t *testing.T) {
+	if bugtest.StillOpen(t, "F731") {
+		return
+	}
+	r := afterALongOutage(t)
+	r.comeBack()
+	r.revoke(9)
+	best := r.submit("bob", 40)
+	r.addFiveLatecomers()
+	number := r.save("eve")
+	r.report(number, firstSeats(15, 9)...)
+	r.publish(r.Tally(number))
+	if group, by := r.first(); by["bob"] != best {
+		t.Errorf("bob is ranked by %d, over %v, and its best is %d", by["bob"], group.Hospitals, best)
+	}
 }

@@ -12,7 +12,7 @@ A board inferred the standing cohort from the dates of its rows. Every team's be
 
 ## Fix
 A challenge's state proof has its standing cohort. `View.SettledCohort` gives the result, or else that cohort once no team is behind, and `Board.Settled` puts its group first. Clients, pages and the members' rankings all do so.
-While teams are behind, the rows decide as before, so a board never goes back to a group that lacks a team's best. It also no longer waits for a team that drops out after the others' rows.
+While teams are behind, the rows decide as before, which leaves [F731](F731-an-outdated-group-comes-back.md). A board also no longer waits for a team that drops out after the others' rows.
 
 Counting the rows of pairs, or marking each seal that is over the standing cohort, would not do: in some cases no row follows at all.
 
@@ -23,3 +23,9 @@ A challenge's proof has one more record, which lists the teams that are behind. 
 ## Tests
 `ledger.TestABoardFollowsAReturnAfterWhichNothingIsScored` and `TestATeamThatDropsOutLastHoldsUpNoRank` were seen to fail without the fix. `TestABoardGoesBackToNoCohortThatLacksATeamsBest` has the other side.
 The helpers by which the ledger's tests and the mixed simulation rank a board now call `Settled`, as the product does.
+
+## Other leads of that test
+- **Latecomers may reopen a closed result.** Not reproduced. In 40 drawn runs, one or two of 10 to 17 hospitals were away at the close, five to seven joined, and one that was away was revoked. No first group moved.
+- **A team that drops out last holds a closed board.** That is fixed here. It was run after the close too, with a set-aside and with a revocation.
+- **A job recruits a hospital that has retired its challenge.** It does, and waits if it needs that one, as for any that is away. The round's status names the hospital and its setting, and the team can stop the job.
+- **After a day's skips, `train stop` fails.** After 1,703 skips a client could not void an earlier job, which that command does only if it is given no id. With the id it stopped the job, and the error now says to give it. The rest is the cost of [H2](H2-a-refused-job-runs.md).

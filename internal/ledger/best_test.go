@@ -375,7 +375,10 @@ func TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile(t *testing.T) {
 	s.Pass(lt.SetAsideMotion(ledger.FinalistID(s.Tally(adas).Id), wire.Grounds_GROUNDS_HOSTILE))
 	s.Rest((6 * time.Minute).Milliseconds())
 	s.serve(nil, firstSeats(9)...)
-	if again := s.status(bobs).RescoredAs; again == 0 || !s.Tally(again).Seal.GetAfterResult() {
-		t.Errorf("bob's second score, tally %d, is missing or can move the board", again)
+	if again, err := s.View().Submission(ledger.RescoreID(s.Tally(bobs).Id)); err != nil || !again.Seal.GetAfterResult() {
+		t.Errorf("bob's second score is missing or can move the board: %v", err)
+	}
+	if named := s.status(bobs).RescoredAs; named != 0 {
+		t.Errorf("the result ranks bob's first score, and its status names %d", named)
 	}
 }

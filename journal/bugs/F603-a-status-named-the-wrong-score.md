@@ -18,3 +18,4 @@ The proof of such a status has one more record.
 
 ## Tests
 `ledger.TestAStatusNamesTheScoreThatIsRanked`, seen to fail without the fix.
+`TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile` found a second score from after the result by its `rescored_as`. It now finds it by its id, and wants the status to name none.

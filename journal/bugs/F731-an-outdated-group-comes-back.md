@@ -6,6 +6,7 @@
 
 ## How it showed
 After F602's steps the board was right. Five latecomers then enrolled, whose nodes did not run yet. For five stall times the old group of 12 was first, without the best model, and `final shortlist` proposed the wrong team.
+With noise, and the spare budget used up, that group stayed first with nothing pending.
 
 ## Cause
 While a team is behind, the ledger names no settled cohort, and nothing remembers the last. The rows then decide, as they always did before [F600](F600-a-board-missed-a-return.md). That lasts until the second scores have come, or for good if the budget has none to spare.

@@ -18,7 +18,7 @@ Named tuples, the tables of Arrow and polars, and xarray's arrays of one or two 
 ## Cost
 Named steps beside an id or a time are now refused as they are alone: if their places differ between patients, and nobody has one twice. The error says how to number them.
 An id that is text, and is not in the table, is still taken for part of a channel's name.
-Files are read as they are stored, so the signals of WFDB records are not compared by name.
+The signals of WFDB records were left for [F741](F741-wfdb-records-with-other-leads.md).
 
 ## Tests
 `test_a_series_keeps_its_channels_in_order` holds right and wrong input in one table, and was seen to fail without the fix.

@@ -329,6 +329,31 @@ def tuples(*names: str) -> list[Any]:
     return list(labelled(*names).itertuples(index=False))
 
 
+def timed(year: int, *names: Any, hours: int = 2) -> pd.DataFrame:
+    times = pd.date_range(str(year), periods=hours, freq="h")
+    return pd.DataFrame(np.arange(hours * len(names)).reshape(hours, -1), times, list(names))
+
+
+def recorded(patient: str, stack: str) -> tuple[str, Any]:
+    """Writes WFDB records, and returns their cell and its values. ? is no name, and # is the one that WFDB makes up."""
+    files, values = [], []
+    for item, signals in enumerate(map(str.split, stack.split("|"))):
+        record = f"{patient}{item}"
+        lines = [f"{record} {len(signals)} 250 2"]
+        for place, (name, _, unit) in enumerate(signal.partition(":") for signal in signals):
+            described = {"?": "", "#": f"record {record}, signal {place}"}.get(name, name)
+            lines.append(f"{record}.dat 16 1/{unit or 'mV'} 16 0 0 0 0 {described}")
+        Path(f"{record}.hea").write_text("\n".join(lines) + "\n")
+        values.append(np.arange(2 * len(signals), dtype="<i2").reshape(2, -1))
+        values[-1].tofile(f"{record}.dat")
+        files.append(record)
+    return "|".join(files), values if len(values) > 1 else values[0]
+
+
+def apart(table: pd.DataFrame) -> list[pd.DataFrame]:
+    return [table[[name]] for name in table]
+
+
 DATES = ["%d%b%Y", "%d-%b-%y", "%Y%m%d", "%Y-%m", "%b %d, %Y", "%d %B %Y", "%b-%y", "%m/%Y", "%Y-W%U", "%d. Mär %Y"]
 
 
@@ -407,17 +432,86 @@ DATES = ["%d%b%Y", "%d-%b-%y", "%Y%m%d", "%Y-%m", "%b %d, %Y", "%d %B %Y", "%b-%
         (indexed("SEPT11", "MARCH10"), indexed("SEPT11", "OCT4"), False),
         (indexed("20030101", "40762499"), indexed("20030101", "21490872"), False),
         (indexed("pulse", "titre 1:10"), indexed("titre 1:10", "pulse"), False),
+        # Channels beside each patient's own times.
+        (timed(2020, "hr", "bp").stack(), timed(2021, "bp", "hr").stack(), False),
+        (timed(2020, "hr", "bp").unstack(), timed(2021, "bp", "hr").unstack(), False),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "hr", "bp", "temp").stack(), False),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "bp", "hr", hours=1).stack(), False),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "hr").stack(), False),
+        (timed(2020, "hr", "bp").unstack(), timed(2021, "hr", "bp", hours=3).unstack(), False),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "HR", "BP", hours=3).stack(), True),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "hr", "bp", hours=1).stack(), True),
+        (timed(2020, "hr", "bp").unstack(), timed(2021, "hr", "bp").unstack(), True),
+        (indexed((0, "icu"), (1, "icu")), indexed((2, "ward"), (3, "ward")), True),
+        (indexed((0, "lab"), (0, "drug"), (1, "lab")), indexed((5, "drug"), (5, "lab")), True),
+        (indexed((1, "am"), (1, "pm"), (2, "am"), (2, "pm")), indexed((4, "pm"), (5, "am"), (5, "pm")), True),
+        (apart(timed(2020, "hr", "bp")), apart(timed(2021, "bp", "hr")), False),
+        (apart(timed(2020, "hr", "bp")), apart(timed(2021, "bp")), False),
+        (apart(timed(2020, 220045, 220179)), apart(timed(2021, 220179, 220045)), False),
+        (apart(timed(2020, "hr", "bp")), apart(timed(2021, "hr", "bp", hours=3)), True),
+        (apart(timed(2020, "hr")) * 2, apart(timed(2021, "hr")) * 3, True),
+        (apart(indexed("pulse", "temp")), apart(indexed("pulse", "temp")), True),
+        (apart(labelled(5, 3)), apart(labelled(2, 9)), True),
+        (labelled(220045, 220050), labelled(220050, 220055), False),
+        (labelled(220045, 220050), timed(2021, 220050), False),
+        (labelled(220045, 220050), labelled(220045, 220050), True),
+        (labelled(2019, 2020), labelled(2020, 2021), True),
+        (timed(2020, 3600, 7200, 10800), labelled(7200, 10800), True),
+        # WFDB records, with their signals' names, and units after a colon.
+        ("I II V1", "II I V1", False),
+        ("I II V1", "II V1 ABP", False),
+        ("I II", "II", False),
+        ("II", "V1", False),
+        ("I II", "I II:uV", False),
+        ("? ?", "?:uV ?:uV", False),
+        ("ECG ECG ABP", "ECG ABP ECG", False),
+        ("I|II", "II|I", False),
+        ("I II|I II", "I II|II I", False),
+        ("I II", "I II|II V1", False),
+        (labelled("I", "II"), "II I", False),
+        ("I II aVL", "i ii AVL:mv", True),
+        ("I II V1", "I II", True),
+        ("II ABP:mmHg", "II ABP:mmHg", True),
+        ("ECG ECG", "ECG ECG", True),
+        ("I II", "? ?", True),
+        ("# #", "# #", True),
+        ("I|II", "I|II", True),
+        ("I|II|V1", "I|II", True),
+        ("I II|V1 II", "I II|V1 II", True),
+        ("I II", "I II|I II", True),
+        (labelled("I", "II"), "I II", True),
+        (np.ones((2, 2)), "I II", True),
     ],
 )
 def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
-    """F424, F515, F516, F560, F581, F611, F612"""
-    table = pd.DataFrame([{"id": "a", "x": first}, {"id": "b", "x": second}])
+    """F424, F515, F516, F560, F581, F611, F612, F741, F743"""
+    if isinstance(first, str):
+        first = recorded("a", first)[0]
+    cell, second = recorded("b", second) if isinstance(second, str) else (second, second)
+    table = pd.DataFrame([{"id": "a", "x": first}, {"id": "b", "x": cell}])
     if is_alike:
         patients.convert(table, tmp_path / "out", ["x"])
         np.testing.assert_array_equal(np.load(tmp_path / "out/2-0.npy"), second)
     else:
         with pytest.raises(tallyboard.SetupError, match=r"row 2.*another place"):
             patients.convert(table, tmp_path / "out", ["x"])
+
+
+@pytest.mark.xfail(reason="F750")
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (timed(2020, "hr", "bp").stack(), timed(2021, "hr", "bp").stack().iloc[1:]),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "hr", "bp").unstack()),
+        (timed(2020, 220045, 220179).stack(), timed(2021, 220179, 220045).stack()),
+        (labelled(220179, 220180), labelled(220180, 220181)),
+    ],
+    ids=["a dropped gap", "levels in another order", "stacked ids", "a run of ids"],
+)
+def test_channels_that_look_like_events_or_times_keep_their_places(first: Any, second: Any, tmp_path: Path) -> None:
+    table = pd.DataFrame([{"x": first}, {"x": second}])
+    with pytest.raises(tallyboard.SetupError):
+        patients.convert(table, tmp_path / "out", ["x"])
 
 
 @pytest.mark.xfail(reason="F581")

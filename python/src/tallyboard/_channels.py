@@ -13,6 +13,7 @@ import numpy as np
 import pandas as pd
 
 from tallyboard._samples import spelling
+from tallyboard._scans import Header
 from tallyboard.errors import SetupError
 
 # The name of an index whose numbers are ids of channels, without its spaces and underscores.
@@ -39,10 +40,15 @@ class _Side(NamedTuple):
     labels: tuple[Any, ...]
     whole: tuple[Any, ...] = ()
     """The labels with their other levels, if only those that are names have been kept."""
+    grid: tuple[int, ...] = ()
+    """How many names and times there are, if it has every name at every time, as stack() makes it."""
 
 
-def require_same(records: Sequence[Mapping[Any, Any]], column: str) -> None:
-    """Raises SetupError if the labels in this column's cells show that their arrays would not line up."""
+def require_same(records: Sequence[Mapping[Any, Any]], column: str, headers: Mapping[int, Sequence[Header]]) -> None:
+    """Raises SetupError if the labels in this column's cells show that their arrays would not line up.
+
+    headers has those of each patient's files, by its row from 1.
+    """
     found = [_Side(n, *side) for n, each in enumerate(records, 1) for side in dict.fromkeys(_sides_of(each[column]))]
     rows, columns, fields = (
         _with_telling_levels([side for side in found if side.kind == kind and side.labels], records)
@@ -55,9 +61,12 @@ def require_same(records: Sequence[Mapping[Any, Any]], column: str) -> None:
     # Numbers that always rise by one step are times, which may start later for the next patient. Others may be ids.
     numbered = [side.labels for side in columns if all(isinstance(n, Real) for n in side.labels)]
     steps = {round(b - a, 9) for labels in numbered for a, b in itertools.pairwise(labels)}
-    times = set(numbered) if len(steps) == 1 else set()
+    are_pairs_of_ids = all(len(labels) <= 2 for labels in numbered) and any(map(_may_be_ids, numbered))
+    times = set(numbered) if len(steps) == 1 and not are_pairs_of_ids else set()
+    # A list of events is often a grid of one name or one time by chance, so those count only among other grids.
+    are_all_grids = all(side.grid for side in rows if side.whole)
     seen: dict[tuple[Any, ...], Any] = {}
-    for patient, kind, labels, whole in sorted(columns + rows, key=lambda side: side.patient):
+    for patient, kind, labels, whole, grid in sorted(columns + rows, key=lambda side: side.patient):
         is_open = kind == "row" and (are_rows_steps or not (any(map(_is_name, labels)) or _may_be_ids(labels)))
         if is_open and not whole:
             continue
@@ -67,12 +76,39 @@ def require_same(records: Sequence[Mapping[Any, Any]], column: str) -> None:
         if not may_shift and all(_is_name(label) or isinstance(label, Real | tuple) for label in labels):
             claims |= {(kind, text): place for place, text in enumerate(names)}
             claims |= {(kind, place): text for place, text in enumerate(names) if len(names) > 1}
-        if any(seen.setdefault(key, claim) != claim for key, claim in claims.items()):
+        elif grid and (are_all_grids or min(grid) > 1) and kind == "row":
+            claims |= {(kind, place): text for place, text in enumerate(names)}
+        if _contradict(claims, seen):
             raise SetupError(
                 f"row {patient}, column {column}: its table has {', '.join(map(str, labels[:8]))}, and an earlier one "
                 "has others, or one in another place; give all the same channels, in the challenge's order. If those "
                 "are steps and no channels, number them, as reset_index(drop=True) does for rows, or give arrays"
             )
+    do_stacks_vary = len({len(stack) for stack in headers.values()}) > 1
+    for patient, stack in sorted(headers.items()):
+        for item, header in enumerate(stack):
+            # Other patients may have no item here. One that has a signal of the first is a later recording of the same.
+            is_later = do_stacks_vary and any(name and name in dict(stack[0]) for name, _ in header)
+            if _contradict(_claims_of(header, item) | _claims_of(header, 0 if is_later else item), seen):
+                signals = ", ".join(f"{name or 'a signal'} in {unit}" for name, unit in header)
+                raise SetupError(
+                    f"row {patient}, column {column}: its record has {signals}, and another has other signals or "
+                    "units, or one in another place; give all the same signals, in the challenge's order and units. "
+                    "Pick them with wfdb's channel_names, and give arrays or .npy files. If only the spelling "
+                    "differs, mend the headers"
+                )
+
+
+def _contradict(claims: Mapping[tuple[Any, ...], Any], seen: dict[tuple[Any, ...], Any]) -> bool:
+    """Adds the claims to those seen, as far as the first that differs."""
+    return any(seen.setdefault(key, claim) != claim for key, claim in claims.items())
+
+
+def _claims_of(header: Header, item: int) -> dict[tuple[Any, ...], Any]:
+    """Each place in an item of a stack has one name and one unit. The first item's places are a table's columns."""
+    kind = ("column", item) if item else "column"
+    names = {(kind, place): name.casefold() for place, (name, _) in enumerate(header) if name}
+    return names | {(kind, place, "unit"): unit.casefold() for place, (_, unit) in enumerate(header)}
 
 
 def _with_telling_levels(sides: list[_Side], records: Sequence[Mapping[Any, Any]]) -> list[_Side]:
@@ -92,8 +128,11 @@ def _with_telling_levels(sides: list[_Side], records: Sequence[Mapping[Any, Any]
         kept = levels if group[0].kind == "column" else named if has_names else varying or named or levels
         for side in group:
             whole = _only(side.labels, varying) if has_names and set(varying) - set(kept) else ()
-            is_unique = len(set(whole)) == len(whole)
-            result.append(side._replace(labels=_only(side.labels, kept), whole=whole if is_unique else ()))
+            labels, whole = _only(side.labels, kept), whole if len(set(whole)) == len(whole) else ()
+            times = _only(side.labels, [level for level in varying if level not in kept]) if whole else ()
+            grid = (len(set(labels)), len(set(times)))
+            is_grid = 0 < len(whole) == grid[0] * grid[1]
+            result.append(side._replace(labels=labels, whole=whole, grid=grid if is_grid else ()))
     return result
 
 
@@ -132,6 +171,10 @@ def _sides_of(cell: Any) -> list[tuple[str, tuple[Any, ...]]]:
     sides = []
     for item in (item for item in cell if not np.isscalar(item)):
         sides += _sides_of(item) if (fields := _fields(item)) is None else [("field", fields)]
+    # Tables of one column each, under different names, are one table that was taken apart.
+    lone = tuple(labels[0] for kind, labels in sides if kind == "column" and len(labels) == 1)
+    if 1 < len(set(lone)) == len(lone) == len(cell) and (all(map(_is_name, lone)) or _may_be_ids(lone)):
+        sides = [("column", lone), *(side for side in sides if side[0] != "column")]
     return [*sides, ("row", tuple(item.name for item in cell if isinstance(item, pd.Series)))]
 
 

@@ -14,6 +14,8 @@ from tallyboard._palettes import Palette
 from tallyboard.errors import SetupError
 
 Values = npt.NDArray[Any]
+Header = tuple[tuple[str, str], ...]
+"""The name and the unit of each signal in a file. A name may be empty."""
 
 ARRAY = "an array"
 PICTURE = "a picture"
@@ -45,6 +47,8 @@ class Scan:
     """What was stacked to make it."""
     palette: Palette | None = None
     """That of which a mask's values are the indices."""
+    header: Header = ()
+    """What a WFDB record says of its signals."""
 
     def aligned_with(self, other: "Scan") -> "Scan":
         """Returns this mask with its sides turned and flipped as the other's are. It must have the same voxels.
@@ -151,6 +155,11 @@ def channels(scan: Scan) -> int | None:
 def palettes(scan: Scan) -> set[Palette]:
     """Returns those of all a mask's files."""
     return {scan.palette} if scan.palette else {palette for item in scan.items for palette in palettes(item)}
+
+
+def headers(scan: Scan) -> list[Header]:
+    """Returns that of each item in a stack, in order, or its own."""
+    return [header for item in scan.items for header in headers(item)] or [scan.header]
 
 
 def across_slices(plane: Values, places: Values, stated: float | None = None) -> tuple[float, Values] | None:

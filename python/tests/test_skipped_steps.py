@@ -11,9 +11,11 @@ from sklearn.ensemble import VotingClassifier
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 from sklearn.model_selection import GridSearchCV
-from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OneHotEncoder, StandardScaler
+from sklearn.pipeline import make_pipeline, make_union
+from sklearn.preprocessing import FunctionTransformer, MinMaxScaler, OneHotEncoder, StandardScaler
 from sklearn.tree import DecisionTreeClassifier
+
+import tallyboard
 
 from consortium import Consortium, patients, running
 
@@ -52,3 +54,49 @@ def test_a_skipped_step_changes_nothing(world: Consortium, skip: Any, name: str)
     before, exact = repr(model), roc_auc_score(labels, model.predict_proba(features)[:, 1])
     assert world.teams[0].check(model).metrics["auroc"] == pytest.approx(exact, abs=0.003)
     assert repr(model) == before
+
+
+def nested(skip: Any) -> dict[str, Any]:
+    scale, line, nothing = StandardScaler(), LogisticRegression(max_iter=1000), make_pipeline(skip, skip)
+    encode = make_column_transformer((OneHotEncoder(handle_unknown="ignore"), ["ward"]), (scale, ["age"]))
+    return {
+        "empty": make_pipeline(nothing, line),
+        "twice empty": make_pipeline(make_pipeline(nothing, skip), scale, line),
+        "before branches": make_pipeline(nothing, encode, line),
+        "in a union": make_pipeline(make_union(make_pipeline(skip, MinMaxScaler()), scale), line),
+        "empty in a union": make_pipeline(make_union(nothing, scale), line),
+        "in a vote": VotingClassifier([("a", make_pipeline(nothing, line))], voting="soft"),
+        "found": GridSearchCV(make_pipeline(make_pipeline(scale), line), {"pipeline__standardscaler": [skip]}, cv=2),
+    }
+
+
+@pytest.mark.parametrize("name", nested(None))
+@pytest.mark.parametrize("skip", ["passthrough", None])
+def test_a_skipped_step_hides_no_names(world: Consortium, skip: Any, name: str) -> None:
+    """F740"""
+    features, labels = world.records.drop(columns="label").iloc[:, ::-1], world.records.label
+    model = nested(skip)[name].fit(features, labels)
+    exact = roc_auc_score(labels, model.predict_proba(features)[:, 1])
+    assert world.teams[0].check(model).metrics["auroc"] == pytest.approx(exact, abs=0.003)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_model_that_may_have_had_names_is_not_fed_by_place(world: Consortium) -> None:
+    """F740"""
+    features, labels = world.records.drop(columns="label").iloc[:, ::-1], world.records.label
+    line = LogisticRegression().fit(features, labels)
+    for model in (
+        make_pipeline(FunctionTransformer(), line),
+        make_pipeline(StandardScaler().fit(features.to_numpy()), line),
+        make_pipeline(make_union(make_pipeline("passthrough")), LogisticRegression()).fit(features, labels),
+    ):
+        with pytest.raises(tallyboard.ConversionError, match="order of the features is not known"):
+            world.teams[0].check(model)
+
+
+def test_names_that_a_step_makes_up_for_an_array_are_no_obstacle(world: Consortium) -> None:
+    features, labels = world.records.drop(columns="label").to_numpy(), world.records.label
+    scale = StandardScaler().set_output(transform="pandas")
+    model = make_pipeline(make_pipeline("passthrough"), scale, LogisticRegression()).fit(features, labels)
+    exact = roc_auc_score(labels, model.predict_proba(features)[:, 1])
+    assert world.teams[0].check(model).metrics["auroc"] == pytest.approx(exact, abs=0.003)

@@ -63,18 +63,25 @@ def without_skipped_steps(model: Any) -> Any:
 
 
 def _is_skipped(step: Any) -> bool:
-    return step in (None, "passthrough")
+    return all(_is_skipped(s) for _, s in step.steps) if hasattr(step, "steps") else step in (None, "passthrough")
 
 
 def given_the_records(model: Any) -> list[Any]:
     """Returns the fitted models to which a wrapper hands on its records as they are."""
     if hasattr(model, "steps"):
         return [step for _, step in model.steps if not _is_skipped(step)][:1]
+    if hasattr(model, "transformer_list"):
+        return [branch for _, branch in model.transformer_list if branch != "drop" and not _is_skipped(branch)]
     if hasattr(model, "calibrated_classifiers_"):
         return [each.estimator for each in model.calibrated_classifiers_]
     if type(model).__name__.startswith(("Voting", "Stacking", "OneVs", "MultiOutput")):
         return list(getattr(model, "estimators_", []))
     return [getattr(model, name) for name in ("best_estimator_", "regressor_") if hasattr(model, name)]
+
+
+def first_steps(model: Any) -> list[Any]:
+    """Returns the innermost of those, through every wrapper."""
+    return [step for within in given_the_records(model) for step in first_steps(within)] or [model]
 
 
 def simplify(model: Any) -> None:

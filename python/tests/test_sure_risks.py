@@ -69,3 +69,15 @@ def test_a_sound_model_is_scored_with_only_a_shuffled_sample(tmp_path: Path) -> 
     test_sure_risks_are_refused_only_if_their_order_counts(
         tmp_path, TUMOURS, LinearDiscriminantAnalysis(), is_public_shuffled=True, has_own_sample=False, is_scored=True
     )
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.xfail(reason="F742", raises=tallyboard.ConversionError)
+def test_a_sound_model_that_is_sure_of_most_records_is_scored(tmp_path: Path) -> None:
+    training, others = split(DIGITS.data, DIGITS.target == 0, 0, 300)
+    public, test = named(others[:400], CLASSES), others[400:]
+    model = LinearDiscriminantAnalysis().fit(training.drop(columns="label"), training.label)
+    exact = roc_auc_score(test.label, model.predict_proba(test.drop(columns="label"))[:, 1])
+    public.to_csv(tmp_path / "sample.csv", index=False)
+    with running(tmp_path, test, CLASSES, 'sample = "sample.csv"\ninference = "off"\n', teams=1) as up:
+        assert up.teams[0].submit(model, progress=None).metrics["auroc"] == pytest.approx(exact, abs=0.002)

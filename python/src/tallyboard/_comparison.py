@@ -86,7 +86,8 @@ _TOO_FINE = (
     "Its predictions differ so little that rounding changes their order. "
     "Scale its features, or fit it on more records, with fewer trees, or with a moderate penalty. "
     "If only risks near 0 or 1 are tied, sample= may show that to be harmless: give real records with their labels, "
-    "not shuffled ones"
+    "not shuffled ones. No sample can if the model is that sure of most records. force=True then sends it, and those "
+    "ties may lower its score"
 )
 
 

@@ -1,0 +1,36 @@
+# F742: Python refuses sound models that are sure of most records
+
+**Status:** open
+
+**Found by:** an independent test of the fixes of F610 and F690.
+
+## How it showed
+With `inference = "off"`, three of twelve default models of one digit against the rest were refused, on whole, labelled records that they never saw. Forced, and in version 2, they were scored within 0.0001.
+
+## Cause
+The runtime ties risks near 0 and 1, and labels excuse that only if the model is sure of at most half of a sample. A logistic regression was sure of 69%, and a discriminant analysis of 85%.
+The third, gradient boosting, was sure of none, so no such excuse would help it. Probably the runtime's rounding ties its risks just above a millionth.
+
+## Fix
+None. The error now says that no sample helps such a model, and names `force=True`.
+
+## What was tried
+7,047 models, nearly all linear, were fitted on 60 to 700 records of ten tables, with the runtime's rounding simulated. The table counts those that are refused today and that a rule would excuse, by what the ties cost on other records.
+Each rule adds to the one above it.
+
+| Excused if | sample of 200 other records: lose at most 0.002 | lose over 0.02 | sample of the training records: lose over 0.02 |
+| --- | --- | --- | --- |
+| the ties are harmless on the sample | 727 | 58 | 1,067 |
+| the model makes a mistake there | 607 | 50 | 35 |
+| and is sure of no mistake | 535 | 10 | 17 |
+| each class has 15 records, and log odds 3 deviations from the wrong sure end | 334 | 3 | 0 |
+| each class has 30 | 14 | 0 | 0 |
+
+The last rule still passed a loss of 0.058 on a sample that was mostly training records, and excuses none of the three on its public sample. So every rule traded a refusal for a wrong score.
+Not tried: to keep sure risks apart in every file, which would remove the cause.
+
+## Cost
+None.
+
+## Tests
+`test_a_sound_model_that_is_sure_of_most_records_is_scored` is marked as expected to fail.

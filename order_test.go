@@ -81,15 +81,28 @@ func TestAReversedModelOnNamedInputsIsRefusedByPythonsRuntime(t *testing.T) {
 	}
 }
 
-// F650. The last Python has no onnxruntime, and so is F461's.
+// withRuntime returns a shell command that runs a Python whose onnxruntime is this source.
+func withRuntime(t *testing.T, source string) string {
+	folder := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(folder, "onnxruntime.py"), []byte(source), 0o600))
+	return fmt.Sprintf(`PYTHONPATH='%s' '%s' "$@"`, folder, python)
+}
+
+// F650, F755. The Pythons that stop nothing have no onnxruntime, and so are F461's.
 func TestAModelIsNotSentUntriedBecausePythonWasKilled(t *testing.T) {
 	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
 	defer team.Close()
 	for script, isKilled := range map[string]bool{
 		"kill -KILL $$": true,
 		"exit 137":      true,
+		"exit 139":      true,
 		`printf 'predict.py is ready\n\1'; head -c 1 >/dev/null; kill -KILL $$`: true,
 		"exit 1": false,
+
+		withRuntime(t, "raise MemoryError"):                               true,
+		withRuntime(t, "raise RuntimeError('std::bad_alloc')"):            true,
+		withRuntime(t, "raise RuntimeError('Failed to allocate memory')"): true,
+		withRuntime(t, "raise ImportError"):                               false,
 	} {
 		wrapper := filepath.Join(t.TempDir(), "python")
 		must(0, os.WriteFile(wrapper, []byte("#!/bin/sh\n"+script), 0o700))

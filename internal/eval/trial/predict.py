@@ -14,6 +14,15 @@ import os
 replies = os.fdopen(os.dup(1), "wb")
 os.dup2(2, 1)  # so that nothing that is printed passes for a reply
 
+
+def end_if_out_of_memory(error: BaseException) -> None:
+    """Ends as if killed, since another run may succeed. The runtime says so only in its error's text."""
+    if isinstance(error, MemoryError) or "bad_alloc" in str(error) or "Failed to allocate memory" in str(error):
+        os._exit(128 + 9)
+
+
+sys.excepthook = lambda kind, error, trace: end_if_out_of_memory(error)
+
 import numpy as np
 import onnxruntime
 

@@ -84,8 +84,8 @@ func (p *python) end(err error) error {
 		_ = pipe.Close()
 	}
 	_ = p.cmd.Wait()
-	const signalled, byKill, byTerm = -1, 128 + 9, 128 + 15 // a shell that wraps Python gives the last two
-	if code := p.cmd.ProcessState.ExitCode(); err != nil && (code == signalled || code == byKill || code == byTerm) {
+	const signalled, inShell, signals = -1, 128, 64 // a shell that wraps Python adds the signal to inShell
+	if code := p.cmd.ProcessState.ExitCode(); err != nil && (code == signalled || (code > inShell && code <= inShell+signals)) {
 		return errKilled
 	}
 	return err

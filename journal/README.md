@@ -208,6 +208,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [outside-second-whole-run](2027-01-09-outside-second-whole-run.md) | the whole outside check on a calmer machine, the cause of each failure, and the changes to its judge |
 | [outside-third-whole-run](2027-01-09-outside-third-whole-run.md) | the whole outside check after the fixes to recovery, and the cause of its one failure |
 | [drawn-faults-on-version-2](2027-01-09-drawn-faults-on-version-2.md) | fresh and saved fault workloads after the fixes to recovery, and the cause of each failure |
+| [drawn-faults-on-version-3](2027-01-09-drawn-faults-on-version-3.md) | the saved fault workloads on few cores, two faults of the benchmark, and three workloads that still fail |
 | [sequence-numbers](2027-01-09-sequence-numbers.md) | why each request has a number for its key and subject, and a refusal takes a block |
 | [a-withdrawal-waits](2027-01-08-a-withdrawal-waits.md) | why a withdrawal breaks off no report, and when one is given up |
 | [one-gate](2027-01-09-one-gate.md) | where a hospital's consent is checked, and which lines must be written as false |

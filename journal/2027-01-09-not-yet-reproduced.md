@@ -13,4 +13,3 @@ A review of `3cb015e8` listed most of these from the code, the documents and thi
 | K29, K33, K34, K35, S17 | A crash, stalls, honest hospitals on record and flaky tests, all without a known cause. | 7, 18, 22 |
 | K25, K32, K39, K40 | Promises at 1,000 nodes, on slow disks, and others that nothing independent has tried. | 80, 309 |
 | K38 | What is left of it: the outside check cannot see one starved submission before the end, a stall while a hospital has a fault, or a loss that lacks its rank under noise. | 7, 14, 61 |
-| Y11 | Tests and judges that were eased, and have not been made strict again. | |

@@ -38,13 +38,17 @@ func (b *Board) Settled(hospitals []string) *Board {
 	i := slices.IndexFunc(b.Scores, func(s *score.Score) bool {
 		return s.InferenceProved == b.lead.InferenceProved && isOver(s, hospitals) && !s.IsPair()
 	})
-	if i < 0 || !slices.ContainsFunc(b.Scores, func(s *score.Score) bool { return s.FiguresVersion >= 3 }) {
+	if i < 0 || !hasVersion3(b.Scores) {
 		return b
 	}
 	settled := *b
 	settled.lead = b.Scores[i]
 	settled.Groups, settled.Replaced = arrange(b.spec, b.Scores, settled.lead)
 	return &settled
+}
+
+func hasVersion3(scores []*score.Score) bool {
+	return slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion >= 3 })
 }
 
 func isOver(s *score.Score, hospitals []string) bool { return slices.Equal(s.Hospitals, hospitals) }
@@ -134,6 +138,7 @@ func withoutReplaced(scores []*score.Score, lead *score.Score) (ranked []*score.
 		}
 	}
 	replaced = []Replaced{}
+	keepsUnproved := lead != nil && hasVersion3(scores)
 	for _, s := range scores {
 		var by uint64
 		for _, other := range again[cmp.Or(s.Rescores, s.Tally)] {
@@ -141,7 +146,7 @@ func withoutReplaced(scores []*score.Score, lead *score.Score) (ranked []*score.
 				by = other.Tally
 			}
 		}
-		isKept := isRankedWith(s, lead) || (lead != nil && s.FiguresVersion >= 3 && isOver(s, lead.Hospitals))
+		isKept := isRankedWith(s, lead) || (keepsUnproved && isOver(s, lead.Hospitals))
 		if by != 0 && !isKept {
 			replaced = append(replaced, Replaced{by, s})
 		} else {

@@ -45,16 +45,31 @@ func TestUnprovedScoresComeAfterProvedOnesOverAnyCohort(t *testing.T) {
 	}
 }
 
+func overHospitals(tally, rescores uint64, proved bool, hospitals ...string) *score.Score {
+	s := &score.Score{Tally: tally, Rescores: rescores, InferenceProved: proved, Hospitals: hospitals, Records: uint64(len(hospitals)), FiguresVersion: 3}
+	s.Metrics.Accuracy = new(0.8)
+	return s
+}
+
 // F730: the board has gone back to the narrower cohort, so nothing will score the unproved model over that again.
 func TestAnUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplaced(t *testing.T) {
-	scoreOf := func(tally, rescores uint64, proved bool, hospitals ...string) *score.Score {
-		s := &score.Score{Tally: tally, Rescores: rescores, InferenceProved: proved, Hospitals: hospitals, Records: uint64(len(hospitals)), FiguresVersion: 3}
-		s.Metrics.Accuracy = new(0.8)
-		return s
-	}
-	scores := []*score.Score{scoreOf(1, 0, true, "a"), scoreOf(2, 0, false, "a"), scoreOf(3, 1, true, "a", "b"), scoreOf(4, 2, false, "a", "b")}
+	scores := []*score.Score{overHospitals(1, 0, true, "a"), overHospitals(2, 0, false, "a"), overHospitals(3, 1, true, "a", "b"), overHospitals(4, 2, false, "a", "b")}
 	wide := New(&wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}, scores, false)
 	if narrow := wide.Settled([]string{"a"}); len(wide.Replaced) != 2 || len(narrow.Replaced) != 0 {
 		t.Errorf("%d scores are replaced while the wider cohort is first, and %d once the narrower is; want 2 and 0", len(wide.Replaced), len(narrow.Replaced))
+	}
+}
+
+// F780: the same scores are of version 2. Their board stays as it was until it gets one of version 3.
+func TestAnOlderUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplacedAfterAnUpgrade(t *testing.T) {
+	scores := []*score.Score{overHospitals(1, 0, true, "a"), overHospitals(2, 0, false, "a"), overHospitals(3, 1, true, "a", "b"), overHospitals(4, 2, false, "a", "b")}
+	for _, s := range scores {
+		s.FiguresVersion = 2
+	}
+	terms := &wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}
+	old := New(terms, scores, false)
+	upgraded := old.With(terms, []*score.Score{overHospitals(5, 0, false, "a")}).Settled([]string{"a"})
+	if before := old.Settled([]string{"a"}); len(before.Replaced) != 2 || len(upgraded.Replaced) != 0 {
+		t.Errorf("%d scores are replaced before the upgrade, and %d after it; want 2 and 0", len(before.Replaced), len(upgraded.Replaced))
 	}
 }

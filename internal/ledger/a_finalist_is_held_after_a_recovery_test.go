@@ -19,3 +19,18 @@ func TestAHeldFinalistStillSaysWhyAfterARecovery(t *testing.T) {
 		t.Errorf("it was held since %q, and after a recovery since %q", before, after)
 	}
 }
+
+// F781.
+func TestAHeldSubmissionStillSaysWhyAfterARecovery(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), equalSets(5, 100), "owls")
+	number := c.Save("owls", "sepsis", "1")
+	runFor(c, 70_000)
+	held := func() string { return lt.Must(c.View().Status(c.Tally(number))).Held }
+	before := held()
+	c.RecoveredAt = c.At.Height + 1
+	runFor(c, 70_000)
+	if after := held(); before == "" || after != before {
+		t.Errorf("it was held since %q, and after a recovery since %q", before, after)
+	}
+}

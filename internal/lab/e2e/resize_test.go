@@ -183,6 +183,7 @@ func TestTheConsortiumGoesFromFourToSevenToTwelveAndBack(t *testing.T) {
 		ok(t, atLeast(1, r.astride, "submissions were under way at a handover"))
 		r.Members[6].Kill()
 		r.scoreOne()
+		r.Teams = []local.Team{r.inviteTeam(-2)} // the last may have used its whole quota
 		r.scoreOver(5, r.submit(later.linear(1)))
 		r.checkReceipts(first)
 	})

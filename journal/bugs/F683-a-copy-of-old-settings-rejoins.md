@@ -6,6 +6,7 @@
 
 ## How it shows
 As [F682](F682-restored-settings-rejoin.md), but the old settings come back by a plain `cp`, or from version control, which gives the file a new time.
+It also shows with old times, if the hospital had left by restoring a still older file (F782, from an independent test). That looks like an operator who swaps two files on purpose.
 
 ## Cause
 Writing `report = true` is the documented way to rejoin. An operator who turns `false` back into `true` leaves the same bytes, with the same new time, as such a copy does. The data folder and the ledger are the same too, so no node can act differently on the two.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -308,5 +309,28 @@ func TestALedgerCanBeRecoveredAroundAHandoverExactlyWhenItCannotGoOn(t *testing.
 			}
 			c.Block()
 		}
+	}
+}
+
+// F790. Votes that restored folders hold can decide one more block just after the members start.
+func TestABlockThatComesAsTheLastOperatorSignsLeavesNoMemberApart(t *testing.T) {
+	if bugtest.StillOpen(t, "F790") {
+		return
+	}
+	d := newDisaster(t, "cccc")
+	for id := range 3 {
+		lt.Must(0, d.sign(id))
+	}
+	if errors.Is(d.review(0), ErrStartAgain) {
+		d.startAgain(0, d.members[0].Dir)
+	}
+	for id := 1; id < 4; id++ {
+		d.runBlock(id)
+	}
+	if !d.members[0].Replica.Generation().Is(d.members[1].Replica.Generation()) {
+		t.Errorf("the members are in two generations, and another plan gives: %v", d.sign(1))
+	}
+	if err := d.sign(1, "m0"); err != nil {
+		t.Errorf("leaving the first member out gives %v", err)
 	}
 }

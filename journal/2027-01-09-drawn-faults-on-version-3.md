@@ -40,15 +40,20 @@ The queue then outlasted the minute ([F494](bugs/F494-a-long-queue-outlasts-the-
 | 3906401151 | Ten members lost their disks within 5 s, and three more at 35 s. Operators signed at 55 s. The checker counts from 32.6 s, since it [takes a disk for healed](2027-01-08-why-drawn-runs-failed.md) after a second in which all are up |
 | 693371810 | Kills took up to 19.5 s, so faults that are drawn to end at 53.5 s went on until 89 s. A kill waits for the meter's look at the machine, which [X1120](bugs/X1120-kills-that-queued-for-the-meter.md) shortened and did not bound. That the time went there is an inference |
 
-**Version 2 fails on these five cores too,** though it held 3580541801 [on 32](2027-01-09-drawn-faults-on-version-2.md). That is weak evidence: its benchmark lacks X1120's fix, so kills took up to 61 s, and a test suite shared the cores.
+## Version 2 on the same five cores
+Version 2 held 3580541801 [on 32 cores](2027-01-09-drawn-faults-on-version-2.md). Its own benchmark lacks X1120's fix, so it does not play quite the same faults.
+A test suite shared the cores in a first try, and kills took up to 61 s, so each was tried again after that.
 
-| workload | version 2 | CPU: own, all, available |
-| --- | --- | --- |
-| 3580541801 | failed: 21 pending | 792, 1,010, 1,036 |
-| 3906401151 | failed: promises 7 and 20, 38 pending, and 8 "lost" as in F700, all of which its ledger published | 815, 1,088, 1,140 |
-| 693371810 | no verdict: a port was in use at its start | |
+| workload | version 2, beside the suite | version 2, after it | CPU: own, all, available |
+| --- | --- | --- | --- |
+| 3580541801 | failed: 21 pending | failed: promise 7, with all scored and no recovery | 545, 576, 599 |
+| 693371810 | no verdict: a port was in use | failed: promise 7 and a job unfinished, with all scored after a recovery | 766, 826, 860 |
+| 3906401151 | failed: promises 7 and 20, 38 pending, and 8 "lost" as in F700, all of which its ledger published | no verdict: a port was in use | |
 
-So it is shown that the cores were full, and **not that version 3 holds these three on enough cores.** That run is still to be made.
+Version 2 fails too, but it left less pending. Other work had taken 18% of the busy time in version 3's run of 3580541801, so that ran a third time, at 993d665a, to compare.
+It **failed** promise 20 with one submission, which was published just past the limit after a recovery. Its CPU seconds were 655, 744 and 758. A score cost 8.0 s of CPU, against 6.4 s in version 2's run, which had no recovery.
+
+So the cores were full, and version 2 fails two of the three on them. It is **not shown that version 3 holds these three on enough cores, nor that it is as quick as version 2.** That run is still to be made.
 
 ## What the first run's logs show
 - **664904609** sends eight models of 9 MiB, which take 60.4 s on a hospital's 10 Mbit/s. One hospital is rolled back until 40.5 s, which leaves 66 s for all that it still lacks. It was ready only at 51 s, and the last eight seals came about 8 s apart. So this workload can fail whenever that start is slow.

@@ -88,7 +88,15 @@ func withRuntime(t *testing.T, source string) string {
 	return fmt.Sprintf(`PYTHONPATH='%s' '%s' "$@"`, folder, python)
 }
 
-// F650, F755. The Pythons that stop nothing have no onnxruntime, and so are F461's.
+// runtimeOfOneThread runs out of memory if it is asked for one thread, and otherwise fails in a way that stops nothing.
+const runtimeOfOneThread = `
+from unittest.mock import Mock
+SessionOptions, GraphOptimizationLevel = Mock(), Mock()
+def InferenceSession(file, options, providers):
+    raise MemoryError if options.intra_op_num_threads == options.inter_op_num_threads == 1 else ValueError
+`
+
+// F650, F755, F772. The Pythons that stop nothing have no onnxruntime, and so are F461's.
 func TestAModelIsNotSentUntriedBecausePythonWasKilled(t *testing.T) {
 	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
 	defer team.Close()
@@ -102,6 +110,8 @@ func TestAModelIsNotSentUntriedBecausePythonWasKilled(t *testing.T) {
 		withRuntime(t, "raise MemoryError"):                               true,
 		withRuntime(t, "raise RuntimeError('std::bad_alloc')"):            true,
 		withRuntime(t, "raise RuntimeError('Failed to allocate memory')"): true,
+		withRuntime(t, "raise ImportError('failed to map segment')"):      true,
+		withRuntime(t, runtimeOfOneThread):                                true,
 		withRuntime(t, "raise ImportError"):                               false,
 	} {
 		wrapper := filepath.Join(t.TempDir(), "python")

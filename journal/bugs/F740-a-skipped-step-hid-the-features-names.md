@@ -13,7 +13,7 @@ A skipped step keeps no names, and the search for them stopped at an empty pipel
 
 ## Fix
 A pipeline of skipped steps is itself skipped, and a union's branches are searched.
-If no names are found, every object in the model is looked at. Names there are harmless only if each first step says that it took an array, and they do not put the challenge's features in another order. Otherwise the model is refused.
+If no names are found, every object in the model is looked at. Names there are harmless only if each first step says that it took an array, and they do not put the challenge's features in another order. Otherwise the model is refused, unless they are all the features in order ([F773](F773-pipelines-of-fitted-parts.md)).
 
 ## Cost
 One more copy of a model with no names. A union of skipped steps only is refused, since it keeps no trace of what it was given.

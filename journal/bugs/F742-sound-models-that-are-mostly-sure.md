@@ -6,10 +6,12 @@
 
 ## How it showed
 With `inference = "off"`, three of twelve default models of one digit against the rest were refused, on whole, labelled records that they never saw. Forced, and in version 2, they were scored within 0.0001.
+A LightGBM model of five trees was refused too, on 800 labelled records, though none of its risks is near 0 or 1 (F774). With 20 or 100 trees it passed.
 
 ## Cause
 The runtime ties risks near 0 and 1, and labels excuse that only if the model is sure of at most half of a sample. A logistic regression was sure of 69%, and a discriminant analysis of 85%.
 The third, gradient boosting, was sure of none, so no such excuse would help it. Probably the runtime's rounding ties its risks just above a millionth.
+A model of few trees gives many records the same risk. Probably rounding joins or parts such groups; that has not been shown.
 
 ## Fix
 None. The error now says that no sample helps such a model, and names `force=True`.
@@ -33,4 +35,4 @@ Not tried: to keep sure risks apart in every file, which would remove the cause.
 None.
 
 ## Tests
-`test_a_sound_model_that_is_sure_of_most_records_is_scored` is marked as expected to fail.
+`test_a_sound_model_that_is_sure_of_most_records_is_scored` and `test_a_sound_model_of_few_trees_is_scored` are marked as expected to fail.

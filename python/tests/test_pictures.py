@@ -334,6 +334,10 @@ def timed(year: int, *names: Any, hours: int = 2) -> pd.DataFrame:
     return pd.DataFrame(np.arange(hours * len(names)).reshape(hours, -1), times, list(names))
 
 
+def stays(*ids: str) -> pd.DataFrame:
+    return pd.concat({stay: timed(2020, "hr", "bp").reset_index(drop=True) for stay in ids})
+
+
 def recorded(patient: str, stack: str) -> tuple[str, Any]:
     """Writes WFDB records, and returns their cell and its values. ? is no name, and # is the one that WFDB makes up."""
     files, values = [], []
@@ -457,6 +461,11 @@ DATES = ["%d%b%Y", "%d-%b-%y", "%Y%m%d", "%Y-%m", "%b %d, %Y", "%d %B %Y", "%b-%
         (labelled(220045, 220050), labelled(220045, 220050), True),
         (labelled(2019, 2020), labelled(2020, 2021), True),
         (timed(2020, 3600, 7200, 10800), labelled(7200, 10800), True),
+        (stays("E1"), stays("E2", "E3"), True),
+        (stays("E1", "E2"), stays("E3", "E4"), True),
+        (pd.concat({"E1": timed(2020, "hr", "bp")}).stack(), pd.concat({"E2": timed(2021, "hr", "bp")}).stack(), True),
+        (pd.concat({"E1": timed(2020, "hr", "bp")}).stack(), pd.concat({"E2": timed(2021, "bp", "hr")}).stack(), False),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "BP", "HR").stack(), False),
         # WFDB records, with their signals' names, and units after a colon.
         ("I II V1", "II I V1", False),
         ("I II V1", "II V1 ABP", False),
@@ -484,7 +493,7 @@ DATES = ["%d%b%Y", "%d-%b-%y", "%Y%m%d", "%Y-%m", "%b %d, %Y", "%d %B %Y", "%b-%
     ],
 )
 def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike: bool, tmp_path: Path) -> None:
-    """F424, F515, F516, F560, F581, F611, F612, F741, F743"""
+    """F424, F515, F516, F560, F581, F611, F612, F741, F743, F770"""
     if isinstance(first, str):
         first = recorded("a", first)[0]
     cell, second = recorded("b", second) if isinstance(second, str) else (second, second)
@@ -497,6 +506,45 @@ def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike:
             patients.convert(table, tmp_path / "out", ["x"])
 
 
+@pytest.mark.parametrize(
+    ("layout", "segments", "is_alike"),
+    [
+        (None, "I II|I II", True),
+        (None, "I II|i II:mv", True),
+        (None, "# #:uV|# #:uV", True),
+        (None, "ECG ECG:uV|ECG ECG:uV", True),
+        (None, "I II|I II:uV", False),
+        (None, "? ?|? ?:uV", False),
+        (None, "I II|II I", False),
+        ("I ABP:mmHg", "I|ABP:mmHg I", True),
+        ("I ABP", "ABP:mmHg|I ABP:mmHg", True),
+        ("I II", "II:uV|I II", False),
+    ],
+)
+def test_a_records_segments_agree(layout: str | None, segments: str, is_alike: bool) -> None:
+    """F771"""
+    lines = [f"{name} 2" for name in recorded("part", segments)[0].split("|")]
+    if layout:
+        Path("layout.hea").write_text(
+            "layout 2 250 0\n"
+            + "".join(f"~ 0 1/{u or 'mV'} 16 0 0 0 0 {n}\n" for n, _, u in (s.partition(":") for s in layout.split()))
+        )
+        lines = ["layout 0", lines[0], "~ 2", lines[1]]
+    length = 6 if layout else 4
+    Path("whole.hea").write_text("\n".join([f"whole/{len(lines)} 2 250 {length}", *lines, ""]))
+    if is_alike:
+        scan = patients.read("whole.hea")
+        assert scan.values.shape == (length, 2)
+        assert "ABP" not in segments or scan.header == (("I", "mV"), ("ABP", "mmHg"))
+    else:
+        with pytest.raises(tallyboard.SetupError, match="segments"):
+            patients.read("whole.hea")
+
+
+SWAPPED = timed(2020, "hr", "bp"), timed(2021, "bp", "hr")
+OWN_CLOCKS = [(0, "hr"), (1, "bp")], [(2, "bp"), (3, "hr")]
+
+
 @pytest.mark.xfail(reason="F750")
 @pytest.mark.parametrize(
     ("first", "second"),
@@ -505,8 +553,25 @@ def test_a_series_keeps_its_channels_in_order(first: Any, second: Any, is_alike:
         (timed(2020, "hr", "bp").stack(), timed(2021, "hr", "bp").unstack()),
         (timed(2020, 220045, 220179).stack(), timed(2021, 220179, 220045).stack()),
         (labelled(220179, 220180), labelled(220180, 220181)),
+        (timed(2020, "hr", "bp").stack(), timed(2021, "temp", "spo2").stack()),
+        tuple(pd.concat({name: timed(2020 + n, name)[name] for n, name in order}) for order in OWN_CLOCKS),
+        tuple(table.melt().set_index("variable") for table in SWAPPED),
+        tuple(table.stack().droplevel(0) for table in SWAPPED),
+        tuple([column.T for column in apart(table)] for table in SWAPPED),
+        (apart(timed(2020, 1, 2)), apart(timed(2021, 2, 1))),
     ],
-    ids=["a dropped gap", "levels in another order", "stacked ids", "a run of ids"],
+    ids=[
+        "a dropped gap",
+        "levels in another order",
+        "stacked ids",
+        "a run of ids",
+        "no name in common",
+        "own clocks",
+        "melted",
+        "stacked without times",
+        "tables of one row",
+        "tables of one small id",
+    ],
 )
 def test_channels_that_look_like_events_or_times_keep_their_places(first: Any, second: Any, tmp_path: Path) -> None:
     table = pd.DataFrame([{"x": first}, {"x": second}])

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
+import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
 from sklearn.calibration import CalibratedClassifierCV
@@ -82,16 +83,31 @@ def test_a_skipped_step_hides_no_names(world: Consortium, skip: Any, name: str) 
 
 @pytest.mark.filterwarnings("ignore")
 def test_a_model_that_may_have_had_names_is_not_fed_by_place(world: Consortium) -> None:
-    """F740"""
+    """F740, F773"""
     features, labels = world.records.drop(columns="label").iloc[:, ::-1], world.records.label
     line = LogisticRegression().fit(features, labels)
+    respelt = LogisticRegression().fit(features.rename(columns=str.upper), labels)
     for model in (
         make_pipeline(FunctionTransformer(), line),
         make_pipeline(StandardScaler().fit(features.to_numpy()), line),
+        make_pipeline(StandardScaler().fit(features.to_numpy()), respelt),
+        make_pipeline(FunctionTransformer(), respelt),
         make_pipeline(make_union(make_pipeline("passthrough")), LogisticRegression()).fit(features, labels),
     ):
         with pytest.raises(tallyboard.ConversionError, match="order of the features is not known"):
             world.teams[0].check(model)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("spell", [str.lower, str.upper])
+def test_parts_that_were_fitted_in_the_challenges_order_are_fed_by_place(world: Consortium, spell: Any) -> None:
+    """F773"""
+    features, labels = world.records.drop(columns="label").rename(columns=spell), world.records.label
+    for first in (FunctionTransformer(), StandardScaler().fit(features.to_numpy())):
+        given = pd.DataFrame(first.transform(features.to_numpy()), columns=features.columns)
+        line = LogisticRegression(max_iter=1000).fit(given, labels)
+        exact = roc_auc_score(labels, line.predict_proba(given)[:, 1])
+        assert world.teams[0].check(make_pipeline(first, line)).metrics["auroc"] == pytest.approx(exact, abs=0.003)
 
 
 def test_names_that_a_step_makes_up_for_an_array_are_no_obstacle(world: Consortium) -> None:

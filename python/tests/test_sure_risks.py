@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 import pytest
+from lightgbm import LGBMClassifier
 from sklearn.datasets import load_breast_cancer, load_digits
 from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
 from sklearn.linear_model import LogisticRegression, SGDClassifier
@@ -81,3 +82,16 @@ def test_a_sound_model_that_is_sure_of_most_records_is_scored(tmp_path: Path) ->
     public.to_csv(tmp_path / "sample.csv", index=False)
     with running(tmp_path, test, CLASSES, 'sample = "sample.csv"\ninference = "off"\n', teams=1) as up:
         assert up.teams[0].submit(model, progress=None).metrics["auroc"] == pytest.approx(exact, abs=0.002)
+
+
+@pytest.mark.xfail(reason="F742", raises=tallyboard.ConversionError)
+def test_a_sound_model_of_few_trees_is_scored(tmp_path: Path) -> None:
+    random = np.random.default_rng(0)
+    table = pd.DataFrame(random.normal(size=(1600, 3)).round(2), columns=["a", "b", "c"])
+    table["label"] = (2 * table.a - table.c + random.normal(size=1600) > 0).astype(int)
+    training, test = table[:800], table[800:]
+    model = LGBMClassifier(n_estimators=5, n_jobs=1, verbose=-1).fit(training.drop(columns="label"), training.label)
+    exact = roc_auc_score(training.label, model.predict_proba(training.drop(columns="label"))[:, 1])
+    named(training, CLASSES).to_csv(tmp_path / "sample.csv", index=False)
+    with running(tmp_path, test, CLASSES, 'sample = "sample.csv"\ninference = "off"\n', teams=1) as up:
+        assert up.teams[0].check(model).metrics["auroc"] == pytest.approx(exact, abs=0.002)

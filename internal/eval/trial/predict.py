@@ -16,8 +16,9 @@ os.dup2(2, 1)  # so that nothing that is printed passes for a reply
 
 
 def end_if_out_of_memory(error: BaseException) -> None:
-    """Ends as if killed, since another run may succeed. The runtime says so only in its error's text."""
-    if isinstance(error, MemoryError) or "bad_alloc" in str(error) or "Failed to allocate memory" in str(error):
+    """Ends as if killed, since another run may succeed. The runtime and the loader say so only in an error's text."""
+    signs = "bad_alloc", "Failed to allocate memory", "failed to map segment"
+    if isinstance(error, MemoryError) or any(sign in str(error) for sign in signs):
         os._exit(128 + 9)
 
 
@@ -37,6 +38,7 @@ def answer(reply: bytes) -> None:
 terms, read = json.loads(sys.argv[1]), sys.stdin.buffer.read
 answer(terms["greeting"].encode())
 options = onnxruntime.SessionOptions()  # as at a hospital: see ort.NewOptions
+options.intra_op_num_threads = options.inter_op_num_threads = 1
 options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
 options.add_session_config_entry("session.disable_prepacking", "1")
 options.add_session_config_entry("session.set_denormal_as_zero", "0" if terms["is_unguarded"] else "1")

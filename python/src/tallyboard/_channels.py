@@ -5,6 +5,7 @@ An array keeps no names, and nothing says which of two orders is the challenge's
 
 import itertools
 import re
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from numbers import Real
 from typing import Any, NamedTuple
@@ -65,6 +66,8 @@ def require_same(records: Sequence[Mapping[Any, Any]], column: str, headers: Map
     times = set(numbered) if len(steps) == 1 and not are_pairs_of_ids else set()
     # A list of events is often a grid of one name or one time by chance, so those count only among other grids.
     are_all_grids = all(side.grid for side in rows if side.whole)
+    owned = {(name, side.patient) for side in rows if side.whole for level in _levels(side.labels) for name in level}
+    shared = {name for name, count in Counter(name for name, _ in owned).items() if count > 1}
     seen: dict[tuple[Any, ...], Any] = {}
     for patient, kind, labels, whole, grid in sorted(columns + rows, key=lambda side: side.patient):
         is_open = kind == "row" and (are_rows_steps or not (any(map(_is_name, labels)) or _may_be_ids(labels)))
@@ -76,7 +79,11 @@ def require_same(records: Sequence[Mapping[Any, Any]], column: str, headers: Map
         if not may_shift and all(_is_name(label) or isinstance(label, Real | tuple) for label in labels):
             claims |= {(kind, text): place for place, text in enumerate(names)}
             claims |= {(kind, place): text for place, text in enumerate(names) if len(names) > 1}
-        elif grid and (are_all_grids or min(grid) > 1) and kind == "row":
+        elif grid and shared and (are_all_grids or min(grid) > 1) and kind == "row":
+            # A level whose names no other patient has holds ids, as of encounters.
+            levels = [level for level in _levels(labels) if shared.intersection(level)]
+            if len(levels) == 1:
+                names = levels[0]
             claims |= {(kind, place): text for place, text in enumerate(names)}
         if _contradict(claims, seen):
             raise SetupError(
@@ -134,6 +141,12 @@ def _with_telling_levels(sides: list[_Side], records: Sequence[Mapping[Any, Any]
             is_grid = 0 < len(whole) == grid[0] * grid[1]
             result.append(side._replace(labels=labels, whole=whole, grid=grid if is_grid else ()))
     return result
+
+
+def _levels(labels: tuple[Any, ...]) -> list[list[str]]:
+    """Returns the text of each level that all the labels have."""
+    levels = zip(*labels, strict=False) if all(isinstance(label, tuple) for label in labels) else [labels]
+    return [[str(name).casefold() for name in level] for level in levels]
 
 
 def _only(labels: tuple[Any, ...], levels: list[int]) -> tuple[Any, ...]:

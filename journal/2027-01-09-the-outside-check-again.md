@@ -28,7 +28,7 @@ The three scenarios that run only when they are named did not run, so promises 8
 
 ## Changes to the check
 
-None has had a second reading.
+An independent reading found that none excuses a breach. Clients do get more of a busy machine than before, and *lost-score-hidden* may no longer hide its loss from every witness.
 
 | change | why |
 | --- | --- |

@@ -15,5 +15,5 @@ Each of the six, as adapted, shows its bug at `3cb015e8` and holds at `c9b519c9`
 J3's refusal was right by its rule. The bins gave 0.15 to two thirds of the records, whose risk was 0.12. That is a mean shift of just over the 0.02 that is allowed, and the calibration error would have been off by as much.
 With their own values, all 40 models were accepted without `--force`.
 
-The fixes' cost on `burst-default.json` is in [the figures](../docs/performance.md#one-machine). The medians are 8,128 scores an hour before and 7,937 after, which is within the spread of the three earlier runs.
+At `110d7a64`, the medians of `burst-default.json` were 8,128 scores an hour before and 7,937 after, which is within the spread of the three earlier runs.
 The wait for a memo where patients can withdraw was not measured by itself.

@@ -223,4 +223,5 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [tests-that-failed-once](2027-01-09-tests-that-failed-once.md) | what each said, and what is known of its cause |
 | [the-scripts-again](2027-01-09-the-scripts-again.md) | which of the known bugs' scripts hold, and why six give no verdict |
 | [the-outside-check-again](2027-01-09-the-outside-check-again.md) | the whole outside check on version 3, the cause of each failure, and the changes to its scenarios |
+| [the-last-check](2027-01-10-the-last-check.md) | what held after the last fix of version 3, what did not, and what was not run |
 | [not-yet-reproduced](2027-01-09-not-yet-reproduced.md) | faults and eased checks that are known only from reading, and leads |

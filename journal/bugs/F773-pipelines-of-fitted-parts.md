@@ -15,7 +15,7 @@ Names within a model were compared only by their exact spelling. And F740's fix 
 Those names are matched as a first step's are. A model is fed by place if each part that has names has all the challenge's features, in order.
 
 ## Cost
-None.
+One kind of right pipeline is refused ([F802](F800-right-input-that-the-checks-of-names-refuse.md)).
 
 ## Tests
 `test_a_model_that_may_have_had_names_is_not_fed_by_place` and `test_parts_that_were_fitted_in_the_challenges_order_are_fed_by_place` were seen to fail without the fix.

@@ -64,6 +64,9 @@ func checkInputs(spec *wire.ChallengeSpec) error {
 			return fmt.Errorf("models get an input named %.70q, which says where %.64q is not padding; give yours another name", in.Name+"_valid", in.Name)
 		}
 		columns = append(columns, in.Name)
+		if len(in.Channels) > 0 {
+			columns = append(columns, in.Name+"_channels")
+		}
 	}
 	for _, g := range spec.Groupings {
 		if !slices.Contains(spec.Features, g.Column) {
@@ -90,7 +93,19 @@ func checkInput(in *wire.Input) error {
 			return errors.New("each side of min_shape is from 1 to that of shape")
 		}
 	}
-	return CheckText("the description", in.Description, 400)
+	return cmp.Or(checkChannels(in), CheckText("the description", in.Description, 400))
+}
+
+func checkChannels(in *wire.Input) error {
+	switch side, count := in.ChannelSide-1, uint32(len(in.Channels)); {
+	case count == 0 && in.ChannelSide == 0:
+		return nil
+	case side >= uint32(len(in.Shape)) || in.Shape[side] != count || (len(in.MinShape) > 0 && in.MinShape[side] != count):
+		return errors.New("channels has a name for each place along a side that does not vary. Unless that is the last, give its number from 1, as in channel_side = 1")
+	case slices.ContainsFunc(in.Channels, func(name string) bool { return strings.Contains(name, "|") || name != strings.Trim(name, " ") }):
+		return errors.New("a channel's name has no |, and no space at either end")
+	}
+	return checkDistinct("channel", in.Channels)
 }
 
 func checkMasks(spec *wire.ChallengeSpec) error {

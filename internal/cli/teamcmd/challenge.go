@@ -21,7 +21,7 @@ import (
 
 func (a *app) challenge() *cobra.Command {
 	return cli.Group("challenge", "See challenges, or organise one",
-		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeRecords(), a.challengeCells(), a.challengeTemplate(), a.challengeCheck(), a.challengePropose(), a.challengeCodes(), a.challengeInvite(), a.challengeOpen())
+		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeRecords(), a.challengeCells(), a.challengeInputs(), a.challengeTemplate(), a.challengeCheck(), a.challengePropose(), a.challengeCodes(), a.challengeInvite(), a.challengeOpen())
 }
 
 // challengeInfo is an admitted challenge, and who has enrolled in it.

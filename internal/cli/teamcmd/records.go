@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 )
@@ -63,4 +64,22 @@ func (a *app) challengeCells() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&ofFiles, "files", false, "the columns name files")
 	return cmd
+}
+
+// challengeInputs is for the converter of patients, so that it has no reader of a challenge's file of its own.
+func (a *app) challengeInputs() *cobra.Command {
+	return &cobra.Command{
+		Use:    "inputs FILE --json",
+		Short:  "Show the named inputs in a challenge's file",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			f, err := challenge.ReadFile(args[0]) // its sample may be what is to be converted
+			if err != nil {
+				return err
+			}
+			inputs := cli.OrEmpty(f.Inputs)
+			return a.Print(map[string]any{"inputs": inputs}, func(w io.Writer) { fmt.Fprintln(w, inputs) })
+		},
+	}
 }

@@ -25,14 +25,18 @@ type Input struct {
 	Name string
 	// Each of a patient's sides is from that in Least to that in Most.
 	Least, Most []int
-	Integers    bool // its values are int64, and not float32
-	Missing     bool // a value may be NaN
+	Integers    bool     // its values are int64, and not float32
+	Missing     bool     // a value may be NaN
+	Channels    []string // the names of the places along one side, if the challenge gives them
 }
+
+// ChannelsColumn names the column in which a set says what channels its files of an input have.
+func ChannelsColumn(input string) string { return input + "_channels" }
 
 // InputsOf returns a challenge's inputs, or nil if its records are rows or single images.
 func InputsOf(spec *wire.ChallengeSpec) (inputs []Input) {
 	for _, in := range spec.Inputs {
-		own := Input{Name: in.Name, Least: Ints(in.MinShape), Most: Ints(in.Shape), Integers: in.Integers, Missing: in.Missing}
+		own := Input{Name: in.Name, Least: Ints(in.MinShape), Most: Ints(in.Shape), Integers: in.Integers, Missing: in.Missing, Channels: in.Channels}
 		if own.Least == nil {
 			own.Least = own.Most
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
@@ -22,6 +23,9 @@ type Input struct {
 	Integers    bool     `toml:"integers,omitempty" json:"integers,omitempty"`
 	Missing     bool     `toml:"missing,omitempty" json:"missing,omitempty"`
 	Description string   `toml:"description,omitempty" json:"description,omitempty"`
+	// Channels name the places along one side. ChannelSide counts from 1, and is by default the last.
+	Channels    []string `toml:"channels,omitempty" json:"channels,omitempty"`
+	ChannelSide uint32   `toml:"channel_side,omitzero" json:"channel_side,omitempty"`
 }
 
 // Mask says what a model must outline in an input, and how that is scored.
@@ -45,14 +49,20 @@ type Region struct {
 
 func (f *File) inputs() (inputs []*wire.Input) {
 	for _, in := range f.Inputs {
-		inputs = append(inputs, &wire.Input{Name: in.Name, Shape: in.Shape, MinShape: in.MinShape, Integers: in.Integers, Missing: in.Missing, Description: in.Description})
+		if len(in.Channels) > 0 && in.ChannelSide == 0 {
+			in.ChannelSide = uint32(len(in.Shape))
+		}
+		inputs = append(inputs, &wire.Input{
+			Name: in.Name, Shape: in.Shape, MinShape: in.MinShape, Integers: in.Integers, Missing: in.Missing, Description: in.Description,
+			Channels: in.Channels, ChannelSide: in.ChannelSide,
+		})
 	}
 	return inputs
 }
 
 func inputsOf(spec *wire.ChallengeSpec) (inputs []Input) {
 	for _, in := range spec.Inputs {
-		inputs = append(inputs, Input{in.Name, in.Shape, in.MinShape, in.Integers, in.Missing, in.Description})
+		inputs = append(inputs, Input{in.Name, in.Shape, in.MinShape, in.Integers, in.Missing, in.Description, in.Channels, in.ChannelSide})
 	}
 	return inputs
 }
@@ -120,6 +130,9 @@ func Given(spec *wire.ChallengeSpec) (entries []Entry) {
 		}
 		if in.Missing {
 			e.Values += ", with NaN for a gap"
+		}
+		if len(in.Channels) > 0 { // axes count from 0, and a model's has one more in front
+			e.Values += fmt.Sprintf(", whose axis %d has the channels %s", spec.Inputs[i].ChannelSide, strings.Join(in.Channels, ", "))
 		}
 		entries = append(entries, e)
 		if in.Varies() {

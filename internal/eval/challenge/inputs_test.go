@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	scanInput = "inputs = [{ name = 'scan', shape = [4, 240, 240, 155], min_shape = [4, 240, 240, 100] }]\n"
+	scanInput = "inputs = [{ name = 'scan', shape = [4, 240, 240, 155], min_shape = [4, 240, 240, 100], channels = ['t1', 't1c', 't2', 'flair'], channel_side = 1 }]\n"
 	tumour    = "{ label = 'tumour', mask = { input = 'scan', axes = 3, tolerance = 2, hd95_cap = 100, regions = [{ name = 'whole', labels = [1, 4] }, { name = 'core', labels = [4], tolerance = 0 }] } }"
 )
 
@@ -43,8 +43,16 @@ func TestUnsoundBundlesAndMasksAreRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"240, 240, 155]", "240, 2400, 155]", "scale them down"},
 		{"240, 240, 100]", "240, 240, 156]", "each side of min_shape"},
-		{"100] }", "100] }, { name = 'scan_valid', shape = [1] }", "give yours another name"},
+		{"side = 1 }", "side = 1 }, { name = 'scan_valid', shape = [1] }", "give yours another name"},
 		{"240, 240, 100]", "240, 240]", "as many sides"},
+		{", channel_side = 1", "", "as in channel_side = 1"},
+		{"channel_side = 1", "channel_side = 5", "a name for each place"},
+		{"'t1', ", "", "a name for each place"},
+		{"min_shape = [4", "min_shape = [3", "a side that does not vary"},
+		{"channels = ['t1', 't1c', 't2', 'flair'], ", "", "a name for each place"},
+		{"'t1c'", "'t1'", "each channel needs a name"},
+		{"'t1c'", "'t1|c'", "has no |"},
+		{"side = 1 }", "side = 1 }, { name = 'scan_channels', shape = [1] }", "a name of its own"},
 		{"name = 'scan'", "name = 'a scan'", "only letters"},
 		{"name = 'scan'", "name = 'x'", "a name of its own"},
 		{"name = 'scan'", "name = 'tumour_spacing'", "a name of its own"},

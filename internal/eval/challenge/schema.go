@@ -3,7 +3,9 @@ package challenge
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -20,7 +22,7 @@ type field struct {
 	} `json:"constraints"`
 
 	// These are our own.
-	Role      string    `json:"role"` // feature, input, label, event, mask, spacing or subgroup
+	Role      string    `json:"role"` // feature, input, channels, label, event, mask, spacing or subgroup
 	Unit      string    `json:"unit,omitempty"`
 	Subgroups []string  `json:"subgroups,omitempty"`
 	Cuts      []float32 `json:"cuts,omitempty"`
@@ -49,6 +51,10 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 	for _, in := range spec.Inputs {
 		addText(in.Name, "input", in.Description)
 		fields[len(fields)-1].Constraints.Required = !in.Missing
+		if len(in.Channels) > 0 {
+			add(bundle.ChannelsColumn(in.Name), "channels", []string{strings.Join(in.Channels, "|")})
+			fields[len(fields)-1].Constraints.Required = !in.Missing
+		}
 	}
 	for _, t := range spec.Targets {
 		if t.Mask != nil {

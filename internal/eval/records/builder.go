@@ -90,8 +90,9 @@ type column struct {
 	// addText takes the column's next cell if it is a target's, the id or a grouping's.
 	// It is nil for a feature.
 	addText  func(string) error
-	numeric  bool // its cells are numbers, and not names
-	verbatim bool // it takes any text, even none, and is left out if the file holds something else there
+	numeric  bool  // its cells are numbers, and not names
+	verbatim bool  // it takes any text, even none, and is left out if the file holds something else there
+	ifAbsent error // says what to do, where the column's name does not
 	// ownMark is set where nothing says which columns are used, so that no other may show what this one's decimal mark means.
 	ownMark *decimalMark
 
@@ -129,6 +130,9 @@ func (b *builder) columns(header []string) ([]column, error) {
 	}
 	for _, in := range b.set.Schema.arrays() {
 		wanted = append(wanted, b.filesColumn(in.Name, in.Missing))
+		if len(in.Channels) > 0 {
+			wanted = append(wanted, b.channelsColumn(in))
+		}
 	}
 	return b.locate(append(wanted, b.textColumns(header)...), header)
 }
@@ -168,6 +172,8 @@ func (b *builder) locate(wanted []column, header []string) ([]column, error) {
 		switch {
 		case len(found) == 0 && c.name == b.set.Schema.IDColumn:
 			return nil, fmt.Errorf("there is no column named %q, which was given as the column of patients' ids", c.name)
+		case len(found) == 0 && c.ifAbsent != nil:
+			return nil, c.ifAbsent
 		case len(found) == 0:
 			return nil, absent(c.name, header, b.set.Schema.names())
 		case len(found) > 1:

@@ -72,6 +72,9 @@ func (s Schema) names() []string {
 	names := slices.Concat(s.Features, target.Columns(s.Targets))
 	for _, in := range s.arrays() {
 		names = append(names, in.Name)
+		if len(in.Channels) > 0 {
+			names = append(names, bundle.ChannelsColumn(in.Name))
+		}
 	}
 	for _, g := range s.Groupings {
 		names = append(names, g.Column)

@@ -2470,6 +2470,8 @@ type Input struct {
 	Integers      bool                   `protobuf:"varint,4,opt,name=integers,proto3" json:"integers,omitempty"`                        // a model gets whole numbers, such as tokens
 	Missing       bool                   `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`                          // a value may be NaN
 	Description   string                 `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
+	Channels      []string               `protobuf:"bytes,7,rep,name=channels,proto3" json:"channels,omitempty"`                           // a name for each place along one side, which does not vary
+	ChannelSide   uint32                 `protobuf:"varint,8,opt,name=channel_side,json=channelSide,proto3" json:"channel_side,omitempty"` // that side, from 1; 0 without names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2544,6 +2546,20 @@ func (x *Input) GetDescription() string {
 		return x.Description
 	}
 	return ""
+}
+
+func (x *Input) GetChannels() []string {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+func (x *Input) GetChannelSide() uint32 {
+	if x != nil {
+		return x.ChannelSide
+	}
+	return 0
 }
 
 // Mask says what a model must outline in one of a patient's inputs, and how that is scored.
@@ -6119,14 +6135,16 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\aPooling\x12\x10\n" +
 	"\fPOOLING_NONE\x10\x00\x12\x10\n" +
 	"\fPOOLING_MEAN\x10\x01\x12\x11\n" +
-	"\rPOOLING_FIRST\x10\x02\"\xa6\x01\n" +
+	"\rPOOLING_FIRST\x10\x02\"\xe5\x01\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\rR\x05shape\x12\x1b\n" +
 	"\tmin_shape\x18\x03 \x03(\rR\bminShape\x12\x1a\n" +
 	"\bintegers\x18\x04 \x01(\bR\bintegers\x12\x18\n" +
 	"\amissing\x18\x05 \x01(\bR\amissing\x12 \n" +
-	"\vdescription\x18\x06 \x01(\tR\vdescription\"\xb4\x01\n" +
+	"\vdescription\x18\x06 \x01(\tR\vdescription\x12\x1a\n" +
+	"\bchannels\x18\a \x03(\tR\bchannels\x12!\n" +
+	"\fchannel_side\x18\b \x01(\rR\vchannelSide\"\xb4\x01\n" +
 	"\x04Mask\x12\x14\n" +
 	"\x05input\x18\x01 \x01(\tR\x05input\x12\x12\n" +
 	"\x04axes\x18\x02 \x01(\rR\x04axes\x12\x16\n" +

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -48,6 +49,10 @@ func (a *assignment) Reach(s worker.Stage) {
 	a.early.Store(nil)
 }
 
+func (a *assignment) note(milestone string) {
+	monitor.Reached(a.coordinator.Log, a.form.Tally.Id, milestone)
+}
+
 // isAtWork reports whether the task is fetching its model or computing.
 func (a *assignment) isAtWork() bool {
 	early := a.early.Load()
@@ -58,6 +63,7 @@ func (a *assignment) Model(ctx context.Context) ([]byte, error) {
 	if err := a.confirmConsent(); err != nil { // an idle node has not been reading its settings, and they also say which models may run
 		return nil, err
 	}
+	a.note("began")
 	a.fetching.Store(true)
 	defer a.fetching.Store(false)
 	return a.coordinator.supplier.FetchModel(ctx, a.form.Tally)
@@ -130,6 +136,7 @@ func (a *assignment) consent() delivery.Consent {
 }
 
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
+	a.note("proved")
 	if !a.hasMemo(ctx) {
 		return ctx.Err()
 	}
@@ -197,6 +204,7 @@ func (a *assignment) send(ctx context.Context, report *worker.Report, consent de
 	}
 	a.noted.Do(func() { c.RenewMemo() }) // once, or a report that a withdrawal has had made again would show
 	a.Reach(worker.Delivering)
+	a.note("sent")
 	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, consent)
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -115,7 +116,7 @@ func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
 	wantOneRecall(t, []int{4}, []int{4, 9})
 	panel := ledger.TestPanel("sepsis")
 	before := enrolment.Seats{panel: {Frozen: true, Withdrawn: []int{4}}}
-	c := &coordinator{Parts: Parts{Seats: new(wait.Latest[enrolment.Seats])}}
+	c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Seats: new(wait.Latest[enrolment.Seats])}}
 	report := &assignment{coordinator: c, form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}
 	for want, withdrawn := range [][]int{{4}, {4, 9}} {
 		now := enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}

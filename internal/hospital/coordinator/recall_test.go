@@ -37,7 +37,7 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 	set := &recordset.Set{Spec: &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: 1}}, Records: new(records.Set)}
 	synctest.Test(t, func(t *testing.T) {
 		panel := ledger.TestPanel("sepsis")
-		c := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, RenewMemo: func() func(context.Context) bool { return nil }}}
+		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, RenewMemo: func() func(context.Context) bool { return nil }}}
 		c.Witness = func(uint64, *slog.Logger) error { return nil }
 		report := &assignment{coordinator: c, set: set, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
 		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true, Withdrawn: earlier}}, make(chan error, 1)
@@ -63,7 +63,7 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 func TestNoReportIsSignedBeforeTheLedgerHasItsTasksMemo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kept, passed := make(chan bool), make(chan bool, 1)
-		c := &coordinator{Parts: Parts{Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() { passed <- true }}}
+		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() { passed <- true }}}
 		a := &assignment{coordinator: c, form: ledger.Form{Tally: new(wire.Tally)}, awaitMemo: func(context.Context) bool { return <-kept }}
 		go a.Deliver(t.Context(), new(worker.Report))
 		synctest.Wait()

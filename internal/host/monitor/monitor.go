@@ -5,6 +5,7 @@
 package monitor
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -61,6 +62,11 @@ func NewSteps(node string) Steps {
 func (s Steps) Time(step string) (end func()) {
 	began := time.Now()
 	return func() { s.seconds.WithLabelValues(step).Observe(time.Since(began).Seconds()) }
+}
+
+// Reached logs, at the debug level, that a node's work on the tally with this id has come to a milestone.
+func Reached(log *slog.Logger, id []byte, milestone string) {
+	log.Debug("reached", "milestone", milestone, "id", hex.EncodeToString(id[:min(len(id), 6)]))
 }
 
 // NewGauge registers tallyboard_NODE_NAME.

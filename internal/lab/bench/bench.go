@@ -191,7 +191,7 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 		return nil, nil, err
 	}
 	// The comparison in the clear can take many minutes, and nothing in it changes the waits.
-	if err := keepScores(r.Out, h); err != nil {
+	if err := keepScores(r.Out, start, h); err != nil {
 		return nil, nil, err
 	}
 	var early Report

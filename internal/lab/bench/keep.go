@@ -42,7 +42,7 @@ func keepReceipt(out, submission string, data []byte) error {
 	return os.WriteFile(filepath.Join(out, receiptsFolder, submission+".receipt"), data, 0o644)
 }
 
-func keepScores(out string, h *history) error {
+func keepScores(out string, start time.Time, h *history) error {
 	if out == "" {
 		return nil
 	}
@@ -56,6 +56,7 @@ func keepScores(out string, h *history) error {
 		// These say where a long wait went.
 		Kind  workload.Kind     `json:"kind"`
 		Until map[string]Figure `json:"until_s"`
+		DueAt time.Time         `json:"due_at"`
 	}
 	var lines bytes.Buffer
 	encoder := json.NewEncoder(&lines)
@@ -65,7 +66,7 @@ func keepScores(out string, h *history) error {
 		}
 		since := func(at time.Duration) Figure { return Figure((at - a.Due).Seconds()) }
 		until := map[string]Figure{"saved": since(a.saved), "sealed": since(a.sealed), "published": since(a.published), "fetched": since(a.fetched)}
-		if err := encoder.Encode(line{a.submission, a.challenge, a.team, a.score.Hospitals, Figure(a.Due.Seconds()), since(a.checked), a.Model.Kind, until}); err != nil {
+		if err := encoder.Encode(line{a.submission, a.challenge, a.team, a.score.Hospitals, Figure(a.Due.Seconds()), since(a.checked), a.Model.Kind, until, start.Add(a.Due)}); err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,11 @@ func (p *player) startProfiles() (finish func()) {
 			}
 		})
 	}
+	all.Go(func() {
+		if err := p.profileMachine(over); err != nil {
+			p.Say("the profile of this machine is not whole: %v", err)
+		}
+	})
 	return func() { close(over); all.Wait() }
 }
 

@@ -25,6 +25,9 @@ const featureLimit, featureDecimals = 32, 3
 // epsilon is the privacy budget of a challenge with noise.
 const epsilon = 8
 
+// distantClose is the close of a challenge with a final. It is fixed, since every machine of a run must make the same terms.
+var distantClose = time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // Challenge returns a challenge's file, with no organiser.
 func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	c, schema := w.plan.Challenges[challenge], w.Schema(challenge)
@@ -53,6 +56,9 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 		file.Noise = &challengefile.Noise{Epsilon: epsilon, Teams: uint32(w.plan.Teams.Count) + 1, ScoresPerTeam: challengefile.DefaultScoresPerTeam}
 		file.Noise.Withdrawals = uint32(c.Withdrawals)
 		w.divideBudget(challenge, file.Noise)
+	}
+	if c.Final {
+		file.Closes = &challengefile.Time{Time: distantClose}
 	}
 	if c.Loss != "" {
 		file.Loss = &challengefile.Loss{Rule: string(c.Loss), Steps: clear.LossSteps, Parts: clear.LossParts}

@@ -19,6 +19,7 @@ const (
 	maxDepth       = 24
 	maxSkew        = 20
 	maxRate        = 1_000_000
+	maxSyncMS      = 60_000
 	maxSeconds     = 7 * 24 * 3600
 )
 
@@ -51,6 +52,7 @@ func (w *Workload) validate() error {
 	within(p, "teams.activity_skew", w.Teams.ActivitySkew, 0, maxSkew)
 	within(p, "teams.over_quota_share", w.Teams.OverQuotaShare, 0, 1)
 	within(p, "reads_per_second", w.ReadsPerSecond, 0, maxRate)
+	within(p, "sync_ms", w.SyncMS, 0, maxSyncMS)
 	within(p, "drain_seconds", w.Drain, 0, maxSeconds)
 	within(p, "provers_hang_every", w.ProversHangEvery, 0, maxSeconds)
 	within(p, "outside_faults_until", w.OutsideFaultsUntil, 0, maxSeconds)

@@ -29,6 +29,7 @@ type Workload struct {
 	Training       []Training   `json:"training,omitempty"`
 	Faults         []Fault      `json:"faults,omitempty"`
 	Network        Network      `json:"network,omitempty"`
+	SyncMS         float64      `json:"sync_ms,omitempty"` // by which each sync of every node is delayed
 	Drain          Seconds      `json:"drain_seconds"`
 	Resizes        []Resize     `json:"resizes,omitempty"`
 	Withdrawals    []Withdrawal `json:"withdrawals,omitempty"`
@@ -77,6 +78,8 @@ type Challenge struct {
 	// Withdrawals is how many each hospital may have. It needs noise, as Loss does, and the ciphertexts of both come on top.
 	Withdrawals int  `json:"withdrawals,omitempty"`
 	Loss        Loss `json:"loss,omitempty"`
+	// Final gives it a close and a final, both long after the run.
+	Final bool `json:"final,omitempty"`
 }
 
 // FewestCiphertexts returns the size of a report that has no lanes, and no histogram but those of ClassBins.
@@ -169,6 +172,9 @@ func Parse(data []byte) (*Workload, error) {
 	}
 	return w, nil
 }
+
+// SyncDelay returns the delay of each sync.
+func (w *Workload) SyncDelay() time.Duration { return Seconds(w.SyncMS / 1000).Duration() }
 
 // PhasesEnd returns when the last phase ends.
 func (w *Workload) PhasesEnd() time.Duration {

@@ -13,14 +13,14 @@ const everyKey = `{
 "hospitals": {"count": 10, "records": 1000, "size_skew": 0.5},
 "teams": {"count": 5, "activity_skew": 2, "over_quota_share": 0.1},
 "challenges": [{"name": "c", "share": 1, "classes": 2, "features": 3, "ciphertexts": 200, "label_skew": 1,
-  "min_hospitals": 5, "prove_inference": true}],
+  "min_hospitals": 5, "prove_inference": true, "final": true}],
 "models": [{"kind": "mlp", "share": 0.5, "hidden": [8, 4]}, {"kind": "trees", "share": 0.5, "trees": 3, "depth": 2}],
 "phases": [{"seconds": 1.5, "submissions": 40}],
 "reads_per_second": 5, "network": {"round_trip_ms": 80, "member_mbit": 200, "hospital_mbit": 10, "team_mbit": 0.25},
 "training": [{"at": 0, "rounds": 30, "parameters": 330}],
 "faults": [{"at": 1, "for": 9, "who": "member", "count": 1, "do": "slow", "delay_ms": 20},
   {"at": 50, "who": "hospital", "count": 2, "do": "stall"}],
-"drain_seconds": 60}`
+"sync_ms": 2.5, "drain_seconds": 60}`
 
 func TestParseKeepsEveryKey(t *testing.T) {
 	w, err := Parse([]byte(everyKey))
@@ -44,6 +44,7 @@ func TestParseRefuses(t *testing.T) {
 		{everyKey, ``, "line 1"},
 		{everyKey, `[]`, "the file: must be an object"},
 		{`60}`, `60} {}`, "line 13"},
+		{`"sync_ms": 2.5`, `"sync_ms": -1`, "sync_ms: must be from 0"},
 		{`"about"`, `"abuot"`, "abuot: unknown key"},
 		{`"seed"`, `"Seed"`, "Seed: unknown key"},
 		{`"depth"`, `"deep"`, "models[1].deep: unknown key"},

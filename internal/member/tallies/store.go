@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -98,6 +99,7 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	g.err = store(d.id, reports...)
 	if g.err == nil && len(vouch.Reports) > 0 {
 		g.vouch = w.vouches.add(&vouch)
+		monitor.Reached(w.Log, d.id, "vouched")
 	}
 	if g.err == nil {
 		d.noteStored(good)

@@ -1,18 +1,21 @@
 // Package golden keeps evidence that earlier code made, and that all later code must still accept.
 //
 // There is one folder under testdata for each version of the rules. It holds a small ledger that real nodes
-// made, the root after each of its blocks, and a receipt of each kind. If this package's tests fail, a change
-// would split a running consortium, or void receipts that are in print. Put that change behind a new version
-// of the rules, as CONTRIBUTING.md says. Never make a folder again: "make golden" only adds the one for a new version.
+// made, the root after each of its blocks, and a receipt of each kind. Only that version's programs can run those blocks,
+// so the folder "states" holds each ledger's last state. If this package's tests fail, a change would stop an upgrade, or
+// void receipts that are in print. Never make a folder again: "make golden" only adds the one for a new version.
 package golden
 
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -47,8 +50,11 @@ func (f Folder) WriteLedger(trust *identity.Trust, blocks []*wire.Block) error {
 			return err
 		}
 	}
-	roots, err := replay(trust, blocks)
+	roots, last, err := replay(trust, blocks)
 	if err != nil {
+		return err
+	}
+	if err := writeState(f.statePath(), last); err != nil {
 		return err
 	}
 	if err := trust.Write(f.path(trustFile)); err != nil {
@@ -60,20 +66,43 @@ func (f Folder) WriteLedger(trust *identity.Trust, blocks []*wire.Block) error {
 	return f.write(rootsFile, roots)
 }
 
-// replay returns a line for each block: its height, the state's root, and the hash of the whole checkpoint.
-func replay(trust *identity.Trust, blocks []*wire.Block) (roots []byte, _ error) {
+// replay returns a line for each block: its height, the state's root, and the hash of the whole checkpoint. It also returns the last state.
+func replay(trust *identity.Trust, blocks []*wire.Block) (roots []byte, last *wire.SnapshotPart, _ error) {
 	store := new(merkle.Memory)
 	outcome, err := ledger.Genesis(trust)
 	for i := 0; err == nil; i++ {
 		store.Apply(outcome.Writes)
-		at := outcome.Checkpoint
-		roots = fmt.Appendf(roots, "%d %x %x\n", at.Height, at.Root, wire.Hash(wire.Encode(at)))
+		roots = append(roots, lineOf(outcome.Checkpoint)...)
 		if i == len(blocks) {
-			break
+			return roots, stateOf(outcome.Checkpoint, store), nil
 		}
-		outcome, err = ledger.Apply(store, at, blocks[i])
+		outcome, err = ledger.Apply(store, outcome.Checkpoint, blocks[i])
 	}
-	return roots, err
+	return roots, nil, err
+}
+
+func lineOf(at *wire.Checkpoint) []byte {
+	return fmt.Appendf(nil, "%d %x %x\n", at.Height, at.Root, wire.Hash(wire.Encode(at)))
+}
+
+func stateOf(at *wire.Checkpoint, store *merkle.Memory) *wire.SnapshotPart {
+	state, records := &wire.SnapshotPart{Checkpoint: at}, store.Values()
+	slices.SortFunc(records, func(a, b merkle.Write) int { return bytes.Compare(a.Key, b.Key) })
+	for _, record := range records {
+		state.Keys, state.Values = append(state.Keys, record.Key), append(state.Values, record.Value)
+	}
+	return state
+}
+
+func (f Folder) statePath() string {
+	return filepath.Join(filepath.Dir(string(f)), "states", filepath.Base(string(f))+".gz")
+}
+
+func writeState(path string, state *wire.SnapshotPart) error {
+	var packed bytes.Buffer
+	zipped := gzip.NewWriter(&packed)
+	_, err := zipped.Write(wire.Encode(state))
+	return errors.Join(err, zipped.Close(), os.WriteFile(path, packed.Bytes(), 0o644))
 }
 
 // WriteReceipt saves a receipt, the model's file unless that is nil, and what the two prove.

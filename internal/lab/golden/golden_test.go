@@ -8,13 +8,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // lastStored is the last version of the rules whose evidence is kept.
-const lastStored = 2
+const lastStored = 3
 
 // eachVersion fails if such a version of the rules has no folder.
 func eachVersion(t *testing.T, test func(*testing.T, Folder, *identity.Trust)) {
@@ -32,14 +34,23 @@ func eachVersion(t *testing.T, test func(*testing.T, Folder, *identity.Trust)) {
 
 func (f Folder) read(name string) []byte { return lt.Must(os.ReadFile(f.path(name))) }
 
-func TestEveryOldLedgerReplaysToTheSameRoots(t *testing.T) {
+// A ledger of today's rules is run again. An older one's blocks must lead to the checkpoint of its stored state.
+func TestEveryStoredLedgerLeadsToItsStoredState(t *testing.T) {
 	eachVersion(t, func(t *testing.T, f Folder, trust *identity.Trust) {
-		roots, err := replay(trust, readBlocks(reader(f.read(blocksFile))))
-		got := strings.Split(string(roots), "\n")
-		for height, want := range strings.Split(string(f.read(rootsFile)), "\n") {
-			if height >= len(got) || got[height] != want {
-				t.Fatalf("block %d no longer gives the same state (%v); put the change behind a new version of the rules", height, err)
-			}
+		blocks, pinned := readBlocks(reader(f.read(blocksFile))), f.read(rootsFile)
+		at, _ := readState(t, f.statePath())
+		var history []byte
+		for _, block := range blocks {
+			history = ledger.NextHistory(history, wire.Encode(block))
+		}
+		if !bytes.Equal(history, at.History) || !bytes.HasSuffix(pinned, lineOf(at)) {
+			t.Fatal("the stored state is not the last of this ledger")
+		}
+		if at.Rules < version.Rules {
+			return
+		}
+		if roots, _, err := replay(trust, blocks); !bytes.Equal(roots, pinned) {
+			t.Errorf("the blocks no longer give the same states (%v); raise the version of the rules", err)
 		}
 	})
 }
@@ -55,7 +66,7 @@ func TestEveryOldReceiptStillProvesTheSame(t *testing.T) {
 			data := f.read(name + ".receipt")
 			model, _ := os.ReadFile(f.path(name + ".onnx")) // not every receipt has one
 			if got, err := verify(trust, data, model); !bytes.Equal(got, f.read(name+".json")) {
-				t.Errorf("%s now proves %s(%v); put the change behind a new version of the rules", name, got, err)
+				t.Errorf("%s now proves %s(%v)", name, got, err)
 			}
 			data[len(data)/2] ^= 1
 			if _, err := verify(trust, data, model); err == nil {

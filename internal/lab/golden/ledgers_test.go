@@ -2,6 +2,7 @@ package golden
 
 import (
 	"bufio"
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -28,7 +29,7 @@ import (
 
 // Each file is one of the rules' scenarios or mixed worlds, as the version that its folder names played it: the
 // genesis, the last checkpoint, and then every block, with the entries that were refused too.
-func TestEverySimulatedLedgerReplaysToTheSameEnd(t *testing.T) {
+func TestEverySimulatedLedgerMigratesAndGoesOn(t *testing.T) {
 	paths := lt.Must(filepath.Glob("testdata/simulated-v*/*.gz"))
 	if len(paths) == 0 {
 		t.Fatal("there are no ledgers")
@@ -36,20 +37,24 @@ func TestEverySimulatedLedgerReplaysToTheSameEnd(t *testing.T) {
 	for _, path := range paths {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
-			file, genesis, last := unzipped(t, path), new(wire.Genesis), new(wire.Checkpoint)
-			lt.Must(0, errors.Join(protodelim.UnmarshalFrom(file, genesis), protodelim.UnmarshalFrom(file, last)))
-			if got := viewAfter(lt.Must(identity.NewTrust(genesis)), readBlocks(file)).At(); !proto.Equal(got, last) {
-				t.Errorf("it ended at %v, and now ends at %v; put the change behind a new version of the rules", last, got)
+			file, last := unzipped(t, path), new(wire.Checkpoint)
+			lt.Must(0, errors.Join(protodelim.UnmarshalFrom(file, new(wire.Genesis)), protodelim.UnmarshalFrom(file, last)))
+			at, store := readState(t, strings.Replace(path, "testdata", "testdata/states", 1))
+			if !proto.Equal(at, last) {
+				t.Fatalf("it ended at %v, and the stored state is of %v", last, at)
+			}
+			if got := viewAfter(at, store, 50).At(); got.Rules <= at.Rules {
+				t.Errorf("it has come to %v", got)
 			}
 		})
 	}
 }
 
 func TestEveryOldBoardKeepsItsFiguresAndRanks(t *testing.T) {
-	eachVersion(t, func(t *testing.T, f Folder, trust *identity.Trust) {
+	eachVersion(t, func(t *testing.T, f Folder, _ *identity.Trust) {
 		var pinned map[string]any
 		lt.Must(0, json.NewDecoder(unzipped(t, string(f)+boardsSuffix)).Decode(&pinned))
-		got := f.boards(trust)
+		got := f.boards(t)
 		if len(pinned) == 0 {
 			t.Fatal("no board is pinned")
 		}
@@ -68,7 +73,7 @@ func TestPinTheNewestBoards(t *testing.T) {
 		t.Skip("run make golden")
 	}
 	f := Folder(fmt.Sprint("testdata/v", version.Rules))
-	boards := f.boards(lt.Must(identity.ReadTrust(f.path(trustFile))))
+	boards := f.boards(t)
 	dropWording(boards)
 	file := lt.Must(os.OpenFile(string(f)+boardsSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 	zipped := gzip.NewWriter(file)
@@ -92,9 +97,10 @@ func dropWording(value any) {
 	}
 }
 
-// boards returns those of the folder's ledger, as decoded JSON.
-func (f Folder) boards(trust *identity.Trust) (boards map[string]any) {
-	text := lt.Must(json.Marshal(boardsOf(viewAfter(trust, readBlocks(reader(f.read(blocksFile)))))))
+// boards returns those of the folder's ledger once it is migrated, as decoded JSON.
+func (f Folder) boards(t *testing.T) (boards map[string]any) {
+	at, store := readState(t, f.statePath())
+	text := lt.Must(json.Marshal(boardsOf(viewAfter(at, store, 1))))
 	lt.Must(0, json.Unmarshal(text, &boards))
 	return boards
 }
@@ -118,14 +124,29 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 	return boards
 }
 
-func viewAfter(trust *identity.Trust, blocks []*wire.Block) *ledger.View {
-	store, outcome := new(merkle.Memory), lt.Must(ledger.Genesis(trust))
-	store.Apply(outcome.Writes)
-	for _, block := range blocks {
-		outcome = lt.Must(ledger.Apply(store, outcome.Checkpoint, block))
+// viewAfter runs empty blocks on a state. The first follows a recovery, as after an upgrade.
+func viewAfter(at *wire.Checkpoint, store *merkle.Memory, blocks int) *ledger.View {
+	for i := range blocks {
+		outcome := lt.Must(ledger.Apply(store, at, &wire.Block{Height: at.Height + 1, TimeMs: at.TimeMs + 500, Recovered: i == 0}))
 		store.Apply(outcome.Writes)
+		at = outcome.Checkpoint
 	}
-	return ledger.NewView(outcome.Checkpoint, merkle.New(store))
+	return ledger.NewView(at, merkle.New(store))
+}
+
+// readState fails unless the records have the checkpoint's root.
+func readState(t *testing.T, path string) (*wire.Checkpoint, *merkle.Memory) {
+	state, store := lt.Must(wire.Decode[wire.SnapshotPart](lt.Must(io.ReadAll(unzipped(t, path))))), new(merkle.Memory)
+	var records []merkle.Write
+	for i, key := range state.Keys {
+		records = append(records, merkle.Write{Key: key, Value: state.Values[i]})
+	}
+	root, writes, err := merkle.New(store).Update(records)
+	if err != nil || !bytes.Equal(root[:], state.Checkpoint.Root) {
+		t.Fatalf("%s does not have its checkpoint's root (%v)", path, err)
+	}
+	store.Apply(writes)
+	return state.Checkpoint, store
 }
 
 func readBlocks(file *bufio.Reader) (blocks []*wire.Block) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -45,7 +46,7 @@ func TestAHospitalChecksARoundForItself(t *testing.T) {
 func TestNoReportIsSignedAfterAWithdrawal(t *testing.T) {
 	const panel = "first/training"
 	for want, now := range map[string]enrolment.Seats{"no longer allow": nil, string(ledger.NotListed): {panel: {Frozen: true}}} {
-		c := &coordinator{Parts: Parts{Duties: new(wait.Latest[*duties.State]), Seats: new(wait.Latest[enrolment.Seats])}}
+		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Duties: new(wait.Latest[*duties.State]), Seats: new(wait.Latest[enrolment.Seats])}}
 		c.Duties.Set(&duties.State{Record: new(wire.Hospital)})
 		c.Seats.Set(enrolment.Seats{panel: {Frozen: true, Policy: &wire.Policy{AnyTeam: true, ExactSums: true}}})
 		c.ConfirmConsent = func() { c.Seats.Set(now) }

@@ -19,6 +19,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
@@ -45,7 +46,7 @@ func (r record) GetBlocks(_ context.Context, request *wire.BlocksRequest) (*wire
 func TestAFailedAuditHasItsErrorBesideItsResult(t *testing.T) {
 	listener, key, name := lt.Must(net.Listen("tcp", "127.0.0.1:0")), identity.NewKey(), lt.MemberName(0)
 	card := key.MemberCard(name, listener.Addr().String(), "localhost:2")
-	trust := lt.Must(identity.NewTrust(&wire.Genesis{Name: "valley", FoundedMs: lt.Founded.UnixMilli(), Threshold: 1, Members: []*wire.Card{card}}))
+	trust := lt.Must(identity.NewTrust(&wire.Genesis{Name: "valley", FoundedMs: lt.Founded.UnixMilli(), Threshold: 1, Rules: version.Rules, Members: []*wire.Card{card}}))
 	c := lt.NewWith(trust, map[string]*identity.Key{name: key})
 	c.Pass(c.HospitalMotion("h1"))
 	lt.Forge(c, "hospital/h1", func(h *wire.Hospital) { h.Revoked = true })

@@ -44,12 +44,11 @@ func TestAModelThatAnEarlierVersionSentCountsOnce(t *testing.T) {
 		for _, sender := range []string{"ada", "successor"} {
 			t.Run(fmt.Sprint(name, " from ", sender), func(t *testing.T) {
 				t.Parallel()
-				c, bins := lt.NewUnder(test.rules, 4), binning.Waived()
+				c, bins := lt.FoundedUnder(test.rules, 4), binning.Waived()
 				bins.Pair = len(test.sources) > 1
 				c.Launch(c.Spec("sepsis"), []uint64{10, 10, 10, 10, 10}, "ada")
 				sent := &wire.Submission{Challenge: "sepsis", Model: wire.Hash(test.old), Bins: bins, Day: ledger.Day(c.At.TimeMs)}
 				c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Key("ada").Sign(c.Trust.ID, sent)}}, ClockMs: c.At.TimeMs})...)
-				c.SwitchRules(3)
 				key := c.Key(sender)
 				if sender != "ada" {
 					c.Pass(lt.RevocationMotion(c.Key("ada").Public(), key.Public()))

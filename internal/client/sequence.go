@@ -28,11 +28,6 @@ func (c *Client) nextPlace(ctx context.Context, author *identity.Key, subject *w
 	if author == nil {
 		return nil, errNoKey
 	}
-	if !c.sequenced.Load() { // members of version 2 would refuse the query
-		if err := c.CatchUp(ctx); err != nil || !c.sequenced.Load() {
-			return &place{client: c}, err
-		}
-	}
 	query := &wire.Query{About: &wire.Query_Sequence{Sequence: &wire.SequenceQuery{Key: author.Public(), Subject: subject}}}
 	return look(ctx, c, query, func(v *ledger.View) (*place, error) {
 		team, _ := v.Team(author.Public())

@@ -70,9 +70,7 @@ func (r *race) publish(t *wire.Tally) {
 	}
 	row.Counts = []uint64{right, half - right, half - right, right}
 	d := &wire.Decryption{Tally: t.Number, Counts: row.Counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(lt.Must(r.View().Terms(t)).Key)}
-	if r.At.Rules > 1 {
-		d.Merit = board.Merit(lt.Must(score.Of(status.Spec, status.Panel, row)), "accuracy")
-	}
+	d.Merit = board.Merit(lt.Must(score.Of(status.Spec, status.Panel, row)), "accuracy")
 	r.Accept(r.Vouches(r.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{d}})...)
 	r.scores = append(r.scores, lt.Must(score.Of(status.Spec, status.Panel, lt.Must(ledger.RowOf(r.Tally(t.Number))))))
 }
@@ -138,26 +136,6 @@ func TestFaultsDoNotChangeTheModelThatRanksATeam(t *testing.T) {
 	}
 }
 
-// F48. Under version 2 the weak model's first score is over the easier hospitals, and passes for the team's best.
-func TestATeamsBestFromBeforeTheSwitchStaysItsBest(t *testing.T) {
-	for rules := uint32(1); rules <= 2; rules++ {
-		r := newRaceOn(lt.NewUnder(rules, 4), append(slices.Repeat([]uint64{400}, 10), 0))
-		strong := r.submit("ada", 30)
-		r.submit("bob", 20)
-		r.away = []uint32{10}
-		r.submit("ada", 10)
-		r.comeBack()
-		r.SwitchRules(3)
-		r.submit("ada", 5)
-		r.stateMerits()
-		r.revoke(10)
-		r.submit("eve", 1)
-		if group, by := r.first(); by["ada"] != strong || len(by) != 3 {
-			t.Errorf("from version %d, the first group has %v, over %v", rules, by, group.Hospitals)
-		}
-	}
-}
-
 // G2
 func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 	for name, dropOut := range map[string]func(*race, uint64){
@@ -220,35 +198,29 @@ func TestAResultMovesOnlyForHospitalsThatItLacks(t *testing.T) {
 		"five join":      (*race).addFiveLatecomers,
 	}
 	for name, change := range changes {
-		for _, closedUnder := range []uint32{2, 3} {
-			for _, oneIsGone := range []bool{false, true} {
-				r := newRaceOn(lt.NewUnder(closedUnder, 4), make([]uint64, 10))
-				if oneIsGone {
-					r.away = []uint32{9}
-				}
-				want := map[string]uint64{"ada": r.submit("ada", 30), "bob": r.submit("bob", 20)}
-				r.submit("ada", 10)
-				r.rest(6 * time.Hour)
-				if closedUnder == 2 {
-					r.SwitchRules(3)
-					r.stateMerits()
-				}
-				result, _ := r.first()
-				change(r)
-				r.rest(6 * time.Minute)
-				if group, by := r.first(); !slices.Equal(group.Hospitals, result.Hospitals) || !maps.Equal(by, want) {
-					t.Errorf("%s after a close under version %d: the result over %v gave way to %v, over %v", name, closedUnder, result.Hospitals, by, group.Hospitals)
-				}
-				if !oneIsGone {
-					continue
-				}
-				r.Accept(r.Working("h9"))
-				r.away = r.away[1:]
-				r.rest(time.Second)
-				group, by := r.first()
-				if isWider := name == "five join"; !maps.Equal(by, want) || isWider == slices.Equal(group.Hospitals, result.Hospitals) {
-					t.Errorf("%s after a close under version %d, and one returns: the result over %v is now %v, over %v", name, closedUnder, result.Hospitals, by, group.Hospitals)
-				}
+		for _, oneIsGone := range []bool{false, true} {
+			r := newRaceOn(lt.New(4), make([]uint64, 10))
+			if oneIsGone {
+				r.away = []uint32{9}
+			}
+			want := map[string]uint64{"ada": r.submit("ada", 30), "bob": r.submit("bob", 20)}
+			r.submit("ada", 10)
+			r.rest(6 * time.Hour)
+			result, _ := r.first()
+			change(r)
+			r.rest(6 * time.Minute)
+			if group, by := r.first(); !slices.Equal(group.Hospitals, result.Hospitals) || !maps.Equal(by, want) {
+				t.Errorf("%s after a close: the result over %v gave way to %v, over %v", name, result.Hospitals, by, group.Hospitals)
+			}
+			if !oneIsGone {
+				continue
+			}
+			r.Accept(r.Working("h9"))
+			r.away = r.away[1:]
+			r.rest(time.Second)
+			group, by := r.first()
+			if isWider := name == "five join"; !maps.Equal(by, want) || isWider == slices.Equal(group.Hospitals, result.Hospitals) {
+				t.Errorf("%s after a close, and one returns: the result over %v is now %v, over %v", name, result.Hospitals, by, group.Hospitals)
 			}
 		}
 	}

@@ -8,7 +8,7 @@
 //     before it, and apply the writes, all or none, before the next.
 //
 // No entry can make Apply fail or panic. One that breaks a rule is refused, and changes nothing.
-// An error from Apply means that the store is broken or the rules are newer than this program, and the member must stop.
+// An error from Apply means that the store is broken or the block takes other rules than this program's, and the member must stop.
 //
 // A [View] reads the state. Members read their whole store through one. Clients, hospitals and
 // the receipt verifier read the part that a state proof proves, with the same code.
@@ -37,7 +37,7 @@
 // reuse.go lets a later challenge use the same records, and history.go keeps the cohorts of them all.
 //
 // reconfiguration.go and recount.go change the members, revoke.go ends the keys of hospitals and teams, restore.go records where the ledger may have forked, and
-// upgrade.go switches to a later version of the rules. earlier.go leaves the blocks of version 1 to package v1.
+// migrate.go takes over the state that earlier rules left.
 //
 // docs/explanation/architecture.md gives the rules, by the names that comments here use.
 //

@@ -11,7 +11,7 @@ import (
 
 // K2.
 func TestTheLedgerKeepsAHospitalsLastMemo(t *testing.T) {
-	c, name, memo := lt.NewUnder(2, 4), lt.HospitalName(0), bytes.Repeat([]byte{7}, ledger.MemoBytes)
+	c, name, memo := lt.New(4), lt.HospitalName(0), bytes.Repeat([]byte{7}, ledger.MemoBytes)
 	c.Pass(c.HospitalMotion(name))
 	carrying := func(memo []byte) []byte {
 		return c.Entry(name, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: c.At.Height, Memo: memo}}})
@@ -22,9 +22,7 @@ func TestTheLedgerKeepsAHospitalsLastMemo(t *testing.T) {
 			t.Errorf("it has %x", got)
 		}
 	}
-	c.Block(carrying(memo))
 	has(nil)
-	c.SwitchRules(3)
 	stale := carrying(make([]byte, ledger.MemoBytes))
 	c.Accept(carrying(memo))
 	c.Accept(carrying(nil))

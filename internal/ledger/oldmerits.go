@@ -7,7 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Version 1 recorded no merit, and version 2 only the greatest of each team's, over any cohort. So after the switch to version 3
+// Version 1 recorded no merit, and version 2 only the greatest of each team's, over any cohort. So after their state is migrated,
 // the members state that of every earlier score, newest first, and the rules find each team's best as if those had just been published.
 
 // meritsStep is how many tallies one entry speaks of.
@@ -65,7 +65,7 @@ func (s *step) stateMerits(member uint32, word *wire.Merits) error {
 		switch {
 		case t == nil || IsPair(t):
 		case t.Result.At.Height < old.SwitchHeight:
-			s.noteMeritByCohort(t, s.medianWord(old, i))
+			s.noteMerit(t, s.medianWord(old, i))
 		default: // its merit came with its decryption, perhaps after some of these words
 			s.reviewBest(t)
 		}

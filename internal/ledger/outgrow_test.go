@@ -35,7 +35,7 @@ func TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey(t *testing.T) {
 }
 
 func TestGrowthWaitsForTheLastScoreOfAClosedChallenge(t *testing.T) {
-	s := &stage{Consortium: lt.NewUnder(2, 4)}
+	s := &stage{Consortium: lt.New(4)}
 	spec := s.Spec("sepsis")
 	closesInAnHour(spec)
 	s.Launch(spec, equalSets(5, 100), "ada")
@@ -45,12 +45,8 @@ func TestGrowthWaitsForTheLastScoreOfAClosedChallenge(t *testing.T) {
 		t.Error("ten members can take over a tally that is collecting")
 	}
 	s.serve(nil, firstSeats(5)...)
-	if err := tryAdding(s.Consortium, 6); err != nil {
-		t.Error(err)
-	}
-	s.SwitchRules(3)
 	if tryAdding(s.Consortium, 6) == nil || tryAdding(s.Consortium, 6, "sepsis") != nil {
-		t.Error("under version 3, its stored reports must be named")
+		t.Error("its stored reports must be named")
 	}
 }
 
@@ -157,52 +153,5 @@ func TestNoSecondScoreIsReportedUnderAKeyThatWasOutgrownAfterTheClose(t *testing
 	s.wait(10*time.Second, nil, 9)
 	if again := s.status(first).RescoredAs; again != 0 {
 		t.Errorf("hospitals owe reports on tally %d, under a key that the %d who may lie can use", again, s.Faulty())
-	}
-}
-
-// F440. Version 2 lets four grow to ten once their challenge has ended. The switch comes at each step of that.
-func TestAGrowthThatIsUnderWayAtTheSwitchIsHeldToTheNewRules(t *testing.T) {
-	approve := func(s *stage, change *wire.Change, members []uint32) []error {
-		return s.Block(lt.Each(members, func(m uint32) []byte { return s.Approve(m, lt.ChangeMotion(change)) })...).Verdicts
-	}
-	for name, test := range map[string]struct {
-		added                     int
-		hasReports, dealt, signed bool
-		goesOn                    bool
-	}{
-		"passed":           {added: 6, hasReports: true},
-		"reshared":         {added: 6, hasReports: true, dealt: true},
-		"only the history": {added: 6},
-		"harmless":         {added: 5, hasReports: true, dealt: true, goesOn: true},
-		"being signed":     {added: 6, hasReports: true, signed: true, goesOn: true},
-	} {
-		s := &stage{Consortium: lt.NewUnder(2, 4)}
-		if spec := s.Spec("sepsis"); test.hasReports {
-			closesInAnHour(spec)
-			s.Launch(spec, equalSets(5, 10), "ada")
-			s.Pretend("ada", "sepsis", "model")
-			s.close()
-		}
-		change := s.Addition(test.added)
-		approve(s, change, s.Quorum())
-		for test.dealt && lt.Must(s.View().Agenda()).Ceremony != 0 {
-			s.Accept(lt.Each(s.Quorum(), s.Dealing)...)
-		}
-		if test.signed {
-			s.Reshare()
-		}
-		s.SwitchRules(3)
-		if lt.Must(s.View().Reconfiguration()) != nil {
-			s.Reshare()
-			s.Accept(lt.Each(s.Quorum(), func(m uint32) []byte { return s.HandOver(m, change) })...)
-		}
-		if grew := len(s.Everyone()) > 4; grew != test.goesOn {
-			t.Errorf("%s: there are %d members", name, len(s.Everyone()))
-		} else if !grew {
-			if err := approve(s, change, s.Quorum())[0]; err == nil || !strings.Contains(err.Error(), "add --expose") || lt.Must(s.View().Agenda()).Ceremony != 0 {
-				t.Errorf("%s: asked for again: %v", name, err)
-			}
-			s.Change(s.Exposing(change))
-		}
 	}
 }

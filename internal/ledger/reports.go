@@ -86,7 +86,7 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 // locateAccused is locate for an accusation, which can be over a tally that was dropped.
 func (s *step) locateAccused(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
 	t := tallies.get(s.View, numberID(ref.Tally))
-	if t == nil || !TakesAccusations(t, s.at.Rules) || len(ref.Hash) != wire.HashSize || AttemptOf(ref) != AttemptOf(t) {
+	if t == nil || !TakesAccusations(t) || len(ref.Hash) != wire.HashSize || AttemptOf(ref) != AttemptOf(t) {
 		return nil, nil, nil
 	}
 	hospital, duty := s.seated(t.Panel, ref.Seat)

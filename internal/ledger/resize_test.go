@@ -68,10 +68,6 @@ func TestBadChangesOfSizeAreRefused(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	old := lt.NewUnder(1, 4)
-	if err := ledger.Try(old.Store, old.At, old.Approve(0, lt.ChangeMotion(old.Addition(1)))); wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED {
-		t.Errorf("under version 1 of the rules: %v", err)
-	}
 }
 
 func TestAChangeOfSizeWaitsForEveryNewcomerOrAQuorumOfThoseWhoStay(t *testing.T) {
@@ -203,11 +199,11 @@ func TestALieIsOnRecordOnceWhateverBecomesOfF(t *testing.T) {
 
 func TestAMotionThatHasEnoughApprovalsAfterARemovalCanPass(t *testing.T) {
 	c := openAmongSeven().Clone()
-	motion := &wire.Motion{To: &wire.Motion_SwitchRules{SwitchRules: &wire.RulesSwitch{Version: c.At.Rules + 1, Height: 1 << 40}}}
-	c.Accept(lt.Each([]uint32{0, 1, 2, 3}, func(m uint32) []byte { return c.Approve(m, motion) })...)
+	motion := c.HospitalMotion("newcomer")
+	c.Accept(lt.Each([]uint32{0, 1}, func(m uint32) []byte { return c.Approve(m, motion) })...)
 	c.Change(c.Removal(4, 5, 6))
 	c.Accept(c.Approve(0, motion))
-	if ballot := lt.Must(c.View().Ballot(ledger.MotionID(motion))); !ballot.Passed || len(ballot.Approvals) != 4 {
+	if ballot := lt.Must(c.View().Ballot(ledger.MotionID(motion))); !ballot.Passed || len(ballot.Approvals) != 2 {
 		t.Errorf("the ballot is %v", ballot)
 	}
 }

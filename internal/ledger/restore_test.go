@@ -39,17 +39,3 @@ func TestARecoverySumsNoExactCountsFromBeforeIt(t *testing.T) {
 		t.Error("a report from before the recovery still counts")
 	}
 }
-
-func TestARecoveryEndsVersion1OfTheRules(t *testing.T) {
-	c := lt.NewUnder(1, 4)
-	c.Block()
-	if c.At.Rules != 1 {
-		t.Fatalf("the rules are at version %d", c.At.Rules)
-	}
-	c.RecoveredAt = c.At.Height + 1
-	c.Block()
-	c.Block()
-	if c.At.Rules != 2 {
-		t.Errorf("after a recovery the rules are at version %d", c.At.Rules)
-	}
-}

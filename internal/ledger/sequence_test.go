@@ -10,16 +10,12 @@ import (
 )
 
 func TestASkipCountsOnlyInItsTurnAndFromAKeyThatMayAsk(t *testing.T) {
-	c, id := lt.NewUnder(2, 4), wire.Hash(nil)
+	c, id := lt.New(4), wire.Hash(nil)
 	c.Launch(c.Spec("sepsis"), equalSets(5, 10), "ada")
 	skip := func(author string, sequence uint64, subject *wire.Subject) []byte {
 		return c.Entry(author, &wire.Entry{Sequence: sequence, Step: &wire.Entry_Skip{Skip: subject}})
 	}
 	first := skip("ada", 1, &wire.Subject{Id: id})
-	if c.Block(first).Verdicts[0] == nil {
-		t.Fatal("version 2 of the rules took a skip")
-	}
-	c.SwitchRules(3)
 	c.Accept(first, skip(lt.Organiser, 1, &wire.Subject{Id: id, Organises: "sepsis"}))
 	for flaw, entry := range map[string][]byte{
 		"a replay":        first,

@@ -218,28 +218,3 @@ func TestEachScoreOfASubmissionHasAReceipt(t *testing.T) {
 	}
 	scoreWithout(third.Number, 0)
 }
-
-func TestABoardThatVersion1LeftSplitIsMended(t *testing.T) {
-	s := &stage{Consortium: lt.NewUnder(1, 4)}
-	s.Launch(s.NoisySpec("sepsis", 2, 200), equalSets(10, 100), "ada", "bob")
-	before := s.Pretend("ada", "sepsis", "with everyone")
-	during := s.save("bob")
-	s.report(during, firstSeats(9)...)
-	s.wait(time.Minute, s.sealed(during))
-	s.PretendToPublish(during)
-	s.Accept(lt.Each(s.Quorum(), func(member uint32) []byte {
-		return s.Approve(member, &wire.Motion{To: &wire.Motion_SwitchRules{SwitchRules: &wire.RulesSwitch{Version: 2, Height: s.At.Height + 2}}})
-	})...)
-	s.Block()
-
-	s.BlockAt(s.At.TimeMs+time.Hour.Milliseconds(), s.NextProposer())
-	s.serve(nil, firstSeats(9)...)
-	if again := s.status(before).RescoredAs; again == 0 || !slices.Equal(s.Tally(again).GetSeal().GetCohort(), s.Tally(during).Seal.Cohort) || !s.status(during).RescoreDue {
-		t.Fatal("the two teams are ranked apart, or the narrow score is not due to be made again")
-	}
-	s.Accept(s.Working("h9"))
-	s.serve(nil, firstSeats(10)...)
-	if again := s.status(during).RescoredAs; again == 0 || len(s.Tally(again).GetSeal().GetCohort()) != 10 {
-		t.Error("the hospital is back, and a submission has no score over everyone")
-	}
-}

@@ -62,9 +62,6 @@ func TestAStudyHasFewScoresAndSumsThatCanBeDecrypted(t *testing.T) {
 	if ledger.CheckWidth(good, 31) == nil || ledger.CheckWidth(good, 32) != nil {
 		t.Error("the least sigma is not 32")
 	}
-	if old := lt.NewUnder(1, 4); old.Block(old.Approve(0, lt.ChallengeMotion(study(old, 1, 1e9)))).Verdicts[0] == nil {
-		t.Error("version 1 approves a study")
-	}
 }
 
 // A study of one score on ten hospitals, whose noise has been widened for five of them.

@@ -57,12 +57,3 @@ func TestASumsNoiseIsWidenedWithItsTallys(t *testing.T) {
 		t.Errorf("the sum has noise of %v, for a sigma of %v", noise, sigma)
 	}
 }
-
-// Those rules would not check it.
-func TestVersion1AdmitsNoLoss(t *testing.T) {
-	c := lt.NewUnder(1, 4)
-	c.Accept(c.Approve(0, lt.ChallengeMotion(c.NoisySpec("plain", 2, 10))))
-	if c.Block(c.Approve(0, lt.ChallengeMotion(withCosts(c.NoisySpec("sepsis", 2, 10))))).Verdicts[0] == nil {
-		t.Error("it is approved")
-	}
-}

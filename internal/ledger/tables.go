@@ -20,6 +20,7 @@ var (
 	exposures        = newTable[wire.Exposure]("exposure/") // by the member's id
 	directories      = newTable[wire.Directory]("directory")
 	restores         = newTable[wire.Restores]("restores")
+	bases            = newTable[wire.Checkpoint]("base")
 	oldScores        = newTable[wire.OldScores]("old-scores")
 	agendas          = newTable[wire.Agenda]("agenda")
 	ceremonies       = newTable[wire.Ceremony]("ceremony/")       // by number

@@ -22,16 +22,16 @@ func TestAnOperatorIsToldTheSameErrorOfARequestAsOfItsFile(t *testing.T) {
 	c, proposed := lt.New(4), lt.Must(challenge.ReadProposed(path))
 	organiser, code := c.Key("organiser"), c.Key("code").Public()
 	proposed.Spec.Organiser = organiser.Public()
-	for rules, want := range map[uint32]string{2: "It does not say how many records it expects", 3: "On 200 records"} {
-		asked, said := proposed.Request(rules), new(strings.Builder)
-		asked.Code = code
+	for expected, want := range map[uint64]string{0: "It does not say how many records it expects", 200: "On 200 records"} {
+		asked, said := proposed.Request(), new(strings.Builder)
+		asked.Code, asked.ExpectedRecords = code, min(asked.ExpectedRecords, expected)
 		request := lt.Must(inbox.Check(c.Trust.ID, c.Trust.Latest(), &wire.AskRequest{
 			Grant:   c.Member(0).Sign(c.Trust.ID, &wire.Grant{Code: code, ExpiresMs: c.At.TimeMs}),
 			Request: organiser.Sign(c.Trust.ID, asked),
 		}))
 		lt.Must((&app{&cli.App{Stderr: said}}).approvalOf(request))
 		if !strings.Contains(said.String(), want) {
-			t.Errorf("under version %d, of a request that expects 200 records it says: %s", rules, said)
+			t.Errorf("of a request that expects %d records it says: %s", expected, said)
 		}
 	}
 }

@@ -63,11 +63,7 @@ profile, which becomes the default. Run it again to send a corrected file, or to
 		}
 		remote.TrustFile, remote.KeyFile = j.Trust, j.Key
 		return a.Connect(cmd, remote, func(ctx context.Context, c *cli.Connection) error {
-			view, err := c.Consortium(ctx)
-			if err != nil {
-				return err
-			}
-			asked, err := c.Ask(ctx, code, proposal.Request(view.At().Rules), proposal.Sample, remote.Routes)
+			asked, err := c.Ask(ctx, code, proposal.Request(), proposal.Sample, remote.Routes)
 			if err != nil {
 				return err
 			}

@@ -11,9 +11,9 @@ import (
 // F140. The ledger never gets the memo here, so only a task that has asked for none may go on.
 func TestATaskAsksForAMemoAsItBeginsWherePatientsCanWithdraw(t *testing.T) {
 	for _, test := range []struct {
-		rules, withdrawals uint32
-		memos              int
-	}{{3, 1, 1}, {3, 0, 0}, {2, 1, 0}} {
+		withdrawals uint32
+		memos       int
+	}{{1, 1}, {0, 0}} {
 		d, announced, seats := announcedTo()
 		memos := 0
 		d.coordinator = &coordinator{Parts: Parts{RenewMemo: func() func(context.Context) bool {
@@ -23,9 +23,9 @@ func TestATaskAsksForAMemoAsItBeginsWherePatientsCanWithdraw(t *testing.T) {
 		seats[announced.Tally.Panel].Set.Spec = &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: test.withdrawals}}
 		d.early[string(announced.Tally.Id)] = d.earlyStartOn(announced, seats) // so that it needs no fleet
 		announced.Tally.Number, announced.Tally.Saved = 1, new(wire.Moment)
-		d.start(t.Context(), &duties.State{Rules: test.rules, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}, seats, []uint64{1})
+		d.start(t.Context(), &duties.State{Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}, seats, []uint64{1})
 		if goesOn := d.tasks[1].hasMemo(t.Context()); memos != test.memos || goesOn != (test.memos == 0) {
-			t.Errorf("under rules %d with %d withdrawals it asks for %d memos, and goes on without one: %t", test.rules, test.withdrawals, memos, goesOn)
+			t.Errorf("with %d withdrawals it asks for %d memos, and goes on without one: %t", test.withdrawals, memos, goesOn)
 		}
 	}
 }

@@ -48,13 +48,9 @@ func TestAHospitalIsStuckOnlyIfTimeWouldNotHelp(t *testing.T) {
 			bring(a)
 			c.assigned.Store(uint64(i+1), a)
 		}
-		asked := &duties.State{Rules: 2, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: {}, 2: {}}}
+		asked := &duties.State{Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: {}, 2: {}}}
 		if got := c.stuckOn(asked); got != test.want {
 			t.Errorf("%s: it is stuck on %d", name, got)
-		}
-		asked.Rules = 1
-		if c.stuckOn(asked) != 0 {
-			t.Errorf("%s: version 1 would refuse its sign of life", name)
 		}
 	}
 }
@@ -63,11 +59,12 @@ func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 	d, announced, seats := announcedTo()
 	c, newer := &coordinator{Parts: Parts{Broadcaster: new(delivery.Broadcaster)}}, new(assignment)
 	d.coordinator = c
+	seats[announced.Tally.Panel].Set.Spec = new(wire.ChallengeSpec)
 	e := d.earlyStartOn(announced, seats)
 	d.early[string(announced.Tally.Id)] = e
 	e.Reach(worker.Running)
 	announced.Tally.Number, announced.Tally.Saved = 1, new(wire.Moment)
-	asked := &duties.State{Rules: 2, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}
+	asked := &duties.State{Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}
 	d.start(t.Context(), asked, seats, []uint64{1})
 
 	newer.awaitsMembers.Store(true)

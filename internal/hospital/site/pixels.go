@@ -80,7 +80,7 @@ func decideOnce(path string, decide func() (bool, error)) (bool, error) {
 }
 
 // mayHaveServedVersion1 reports whether a tally on the panel that began under version 1 of the rules is pending, or is among some published ones.
-// A tally's format says when it began. Its figures do not, since a second score and a finalist keep those of their submission.
+// A submission's figures say when it began. A second score and a finalist keep those of their submission, so their format says it.
 func mayHaveServedVersion1(panel string, read func(*wire.Query) (*ledger.View, error), published func() ([]uint64, error)) (bool, error) {
 	view, err := read(&wire.Query{About: &wire.Query_Consortium{Consortium: &wire.Empty{}}})
 	if err != nil {
@@ -100,10 +100,10 @@ func mayHaveServedVersion1(panel string, read func(*wire.Query) (*ledger.View, e
 			return false, err
 		}
 		t, err := view.Tally(number)
-		if err != nil || t.ReportFormat > 1 { // as that of every later one is
+		if err != nil || t.Figures > 1 { // then every later one began after version 1 too
 			return false, err
 		}
-		if t.Panel == panel {
+		if t.Panel == panel && (t.ReportFormat <= 1 || ledger.IsFirstScore(t)) {
 			return true, nil
 		}
 	}

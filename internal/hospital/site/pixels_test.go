@@ -11,12 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func scansUnderVersion1() *lt.Consortium {
-	c := lt.NewUnder(1, 4)
-	c.Launch(c.Spec("scans"), []uint64{200, 200, 200, 200, 200}, "ada")
-	return c
-}
-
 // ledgerSays returns the answer for a hospital that some published scores cover.
 func ledgerSays(c *lt.Consortium, panel string, published ...uint64) bool {
 	return lt.Must(mayHaveServedVersion1(panel, func(*wire.Query) (*ledger.View, error) { return c.View(), nil }, func() ([]uint64, error) { return published, nil }))
@@ -24,11 +18,10 @@ func ledgerSays(c *lt.Consortium, panel string, published ...uint64) bool {
 
 // F324.
 func TestNoScoreAfterTheSwitchChangesWhichPixelsTheLedgerGives(t *testing.T) {
-	c, panel := scansUnderVersion1(), ledger.TestPanel("scans")
-	first := c.Save("ada", "scans", "first")
-	c.SwitchRules(3)
-	later := c.Save("ada", "scans", "later")
-	if !ledgerSays(c, panel) || ledgerSays(c, ledger.FinalPanel("scans")) {
+	c, panel, first := lt.Stored(1, "saved"), ledger.TestPanel("sepsis"), uint64(1)
+	before := ledgerSays(c, panel)
+	later := c.Migrate().Save("ada", "sepsis", "later")
+	if !before || !ledgerSays(c, panel) || ledgerSays(c, ledger.FinalPanel("sepsis")) {
 		t.Error("a pending submission of version 1 must count for its own panel, and for no other")
 	}
 	c.Collect(first)
@@ -60,9 +53,10 @@ func TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade(t *testing.
 	if bugtest.StillOpen(t, "F380") {
 		return
 	}
-	c, panel := scansUnderVersion1(), ledger.TestPanel("scans")
+	c, panel := lt.Stored(1, "saved"), ledger.TestPanel("sepsis")
 	atTheUpgrade := ledgerSays(c, panel)
-	if ledgerSays(c, panel, c.Pretend("ada", "scans", "first")) != atTheUpgrade {
+	c.Migrate().Pass(lt.SetAsideMotion(c.Tally(1).Id, wire.Grounds_GROUNDS_REQUESTED))
+	if ledgerSays(c, panel) != atTheUpgrade {
 		t.Error("an empty data folder gets another answer")
 	}
 }

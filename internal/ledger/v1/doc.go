@@ -1,6 +1,5 @@
-// Package v1 is version 1 of the ledger's rules, frozen. It runs the blocks from before a ledger's switch to
-// version 2, for a member that catches up and for an audit. Package ledger calls it, and nothing else should.
+// Package v1 checks a challenge's terms as version 1 did, since later rules refuse some that it admitted.
+// The packages below it have that version's bins, targets and scales, which its receipts and models need.
 //
-// Change no behaviour here or in the packages below, even to mend a bug: a block must give the root that
-// a quorum signed for it. Package lab/golden replays stored ledgers to see that it does.
+// Change no behaviour here, even to mend a bug: a stored receipt must prove the same for good.
 package v1

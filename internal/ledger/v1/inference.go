@@ -3,8 +3,6 @@ package v1
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
@@ -18,14 +16,8 @@ import (
 const (
 	// MaxProofCost is the most that an organiser can allow the proof of one record, in nanoseconds.
 	MaxProofCost = 100_000_000
-	// MaxProvedRecords bounds one hospital's test set, since even a sampled proof grows with the records.
-	MaxProvedRecords = 1 << 22
 	// MaxProvedCiphertexts leaves most of a report's bytes to its proof of inference.
 	MaxProvedCiphertexts = 1 << 15
-	// maxFeatureCommitmentBytes leaves room in an entry for the enrolment's class counts.
-	maxFeatureCommitmentBytes = inference.MaxEnrolmentSize
-	// MaxPanelFeatureBytes bounds the feature commitments of a panel's hospitals together, since each receipt holds them all.
-	MaxPanelFeatureBytes = 96 << 20
 	// MaxPanelBytes bounds those and the hospitals' anchors together. A verifier reads 32 MiB more, for the rest of a state proof.
 	MaxPanelBytes = 128 << 20
 )
@@ -66,72 +58,4 @@ func CanProve(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("a report with a proof of inference has at most %d ciphertexts", MaxProvedCiphertexts)
 	}
 	return inference.Schema{Features: make([]intmodel.Range, len(spec.Features)), Rows: layout.AllKinds()}.Validate()
-}
-
-// mostProvedRecords bounds one hospital's set on a panel with feature commitments.
-func mostProvedRecords(spec *wire.ChallengeSpec) uint64 {
-	most, schema := MaxProvedRecords, Schema(spec)
-	if spec.PerRecord {
-		most = MaxProvedCiphertexts - Layout(spec).Decrypted()
-	}
-	return uint64(sort.Search(most, func(records int) bool {
-		size, err := schema.EnrolmentSize(records + 1)
-		return err != nil || size > maxFeatureCommitmentBytes
-	}))
-}
-
-// allowsProof reports whether a challenge can have a tally with this proof due, or with nil none.
-func (v *View) allowsProof(spec *wire.ChallengeSpec, proof *wire.ProofDue) bool {
-	if proof == nil {
-		return spec.Inference != wire.Inference_INFERENCE_REQUIRED
-	}
-	inForce := proof.Version <= max(v.at.Rules, 1)
-	return inForce && len(proof.IntegerModel) == wire.HashSize && proof.Cost >= 1 && proof.Cost <= spec.MaxProofCost && proof.MostRecords >= 1
-}
-
-// Schema returns what the records of a challenge that proves inference hold. In each table, each kind
-// of record has a row of its own, so that subgroups' counts are proved too.
-func Schema(spec *wire.ChallengeSpec) inference.Schema {
-	schema := inference.Schema{Features: scale.Ranges(spec.Scales), Rows: Layout(spec).AllKinds(), FrontPPM: 1000 * int(spec.RarePerMille)}
-	for kind := range schema.Rows[0] {
-		if len(spec.RareClasses) > 0 && slices.Contains(spec.RareClasses, uint32(kind%len(spec.Targets[0].Classes))) {
-			schema.Rare = append(schema.Rare, kind)
-		}
-	}
-	return schema
-}
-
-// HasFeatureCommitments reports whether the enrolments on a challenge's panel come with them.
-func HasFeatureCommitments(panel string, spec *wire.ChallengeSpec) bool {
-	return spec.Inference != wire.Inference_INFERENCE_OFF && panel != TrainingPanel(spec.Name)
-}
-
-// checkFeatureCommitments asks only that they are well formed. Whether the records in them are
-// on their scales is part of every proof of inference.
-func checkFeatureCommitments(enrol *wire.Enrol, spec *wire.ChallengeSpec) error {
-	if !HasFeatureCommitments(enrol.Panel, spec) {
-		if len(enrol.FeatureCommitments) > 0 {
-			return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment in %s has no feature commitments", enrol.Panel)
-		}
-		return nil
-	}
-	if _, err := inference.ParseEnrolment(Schema(spec), int(enrol.Records), enrol.FeatureCommitments); err != nil {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s proves inference, and the enrolment's feature commitments do not fit it: %v", spec.Name, err)
-	}
-	return nil
-}
-
-// provingMs returns how long a hospital may take over a proof, beyond the stall time:
-// twice what one core should need. It is 0 if none is due.
-func provingMs(spec *wire.ChallengeSpec, t *wire.Tally, records uint64) uint32 {
-	return uint32(min(2*uint64(t.Proof.GetCost())*ProvedRecords(spec, SamplingOfSeat(spec, t, records), records)/1e6, maxTimerMs))
-}
-
-// graceMs is what a hospital's stall time grows by (the rule on absence). A proof for one panel keeps it from all,
-// but only while it is awaited: a tally that is held can be owed for good.
-func graceMs(awaited []*wire.Duty) (longest uint32) {
-	for _, duty := range awaited {
-		longest = max(longest, duty.GraceMs)
-	}
-	return longest
 }

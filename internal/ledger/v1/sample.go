@@ -1,12 +1,10 @@
 package v1
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -33,26 +31,5 @@ func checkSample(spec *wire.ChallengeSpec) error {
 	case len(sample.Parts) != int(sample.Bytes-1)/samplePartBytes+1 || isNoHash(sample.Hash) || slices.ContainsFunc(sample.Parts, isNoHash):
 		return errors.New("the sample's hashes are incomplete; give the file itself")
 	}
-	return nil
-}
-
-func samplePartID(challenge string, index uint32) string { return pairID(challenge, numberID(index)) }
-
-func (s *step) addSamplePart(author []byte, part *wire.SamplePart) error {
-	challenge, err := s.Challenge(part.Challenge)
-	if err != nil {
-		return rethrow(err)
-	}
-	sample, id := challenge.Spec.Sample, samplePartID(part.Challenge, part.Index)
-	switch hashes := sample.GetParts(); {
-	case identity.MemberByKey(s.roster, author) == nil && !bytes.Equal(author, challenge.Spec.Organiser):
-		return errNotAMember()
-	case uint64(part.Index) >= uint64(len(hashes)) || !bytes.Equal(wire.Hash(part.Data), hashes[part.Index]) ||
-		len(part.Data) != min(samplePartBytes, int(sample.Bytes)-int(part.Index)*samplePartBytes):
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this is not the sample that %s was admitted with; use that file", part.Challenge)
-	case sampleParts.get(s.View, id) != nil:
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has this part of the sample already")
-	}
-	sampleParts.put(s.View, id, part)
 	return nil
 }

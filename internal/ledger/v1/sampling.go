@@ -1,7 +1,6 @@
 package v1
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -38,67 +37,4 @@ func checkSampling(spec *wire.ChallengeSpec) error {
 		}
 	}
 	return nil
-}
-
-// IsSampled reports whether a proof of inference leaves some records out, and so needs a coin.
-// That is false of an exact proof, and of nil, which stands for no proof.
-func IsSampled(sampling *wire.Sampling) bool {
-	return max(sampling.GetStride(), sampling.GetRareStride()) > 1
-}
-
-// ProvedRecords returns on about how many of so many records inference is proved.
-func ProvedRecords(spec *wire.ChallengeSpec, sampling *wire.Sampling, records uint64) uint64 {
-	if sampling == nil {
-		return 0
-	}
-	front := divideUp(records*uint64(spec.RarePerMille), 1000) // the places kept for the rare classes
-	return divideUp(front, uint64(sampling.RareStride)) + divideUp(records-front, uint64(sampling.Stride))
-}
-
-// SamplingFor returns the strides that take a sample of about this size from so many records.
-func SamplingFor(spec *wire.ChallengeSpec, records, sample uint64) *wire.Sampling {
-	strides := Schema(spec).Strides(records, sample)
-	return &wire.Sampling{Stride: uint32(strides.Rest), RareStride: uint32(strides.Front)}
-}
-
-func divideUp(a, b uint64) uint64 { return (a + b - 1) / max(b, 1) }
-
-// samplingOf returns the strides of a new tally, or nil if no proof is due. A finalist is proved on every
-// record, like any model in a challenge with no sample, or on a panel that has no cohort yet.
-func (s *step) samplingOf(t *wire.Tally) *wire.Sampling {
-	if t.Proof == nil {
-		return nil
-	}
-	spec := s.specOf(t.Panel)
-	if spec.ProofSample == 0 || t.Entered != 0 {
-		return &wire.Sampling{Stride: 1, RareStride: 1}
-	}
-	return SamplingFor(spec, recordsOf(panels.must(s.View, t.Panel), s.widestCohort(t.Panel)), uint64(spec.ProofSample))
-}
-
-// SamplingOfSeat returns a tally's own strides, or longer ones if the proof on a set of so many records needs those
-// to fit in a report. So a large hospital thins no other's sample, and no tally has to begin again for a latecomer.
-func SamplingOfSeat(spec *wire.ChallengeSpec, t *wire.Tally, records uint64) *wire.Sampling {
-	room := uint64(t.Proof.GetMostRecords())
-	if room == 0 || ProvedRecords(spec, t.Sampling, records) <= room {
-		return t.Sampling
-	}
-	return longer(t.Sampling, SamplingFor(spec, records, room))
-}
-
-// SamplingOfCohort returns the longest strides among some seats, or nil if all of them have the tally's own.
-func SamplingOfCohort(spec *wire.ChallengeSpec, panel *wire.Panel, t *wire.Tally, seats []uint32) (longest *wire.Sampling) {
-	for _, seat := range seats {
-		if own := SamplingOfSeat(spec, t, panel.Seats[seat].Records); own != t.Sampling {
-			longest = longer(longest, own)
-		}
-	}
-	return longest
-}
-
-// SamplingOfScore returns the strides by which a sealed tally's bound goes, which are the longest in its cohort.
-func SamplingOfScore(t *wire.Tally) *wire.Sampling { return cmp.Or(t.Seal.GetSampling(), t.Sampling) }
-
-func longer(a, b *wire.Sampling) *wire.Sampling {
-	return &wire.Sampling{Stride: max(a.GetStride(), b.GetStride()), RareStride: max(a.GetRareStride(), b.GetRareStride())}
 }

@@ -10,6 +10,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/v1/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
@@ -33,12 +35,6 @@ const (
 
 // TestPanel returns the name of the panel that holds a challenge's test sets.
 func TestPanel(challenge string) string { return pairID(challenge, "test") }
-
-// ChallengeOf returns the name of a panel's challenge. That saves reading the panel, which lists every hospital.
-func ChallengeOf(panel string) string {
-	challenge, _, _ := strings.Cut(panel, "/")
-	return challenge
-}
 
 // Layout returns the shape of every report on this challenge. It takes [LayoutOf] to count or prove one.
 func Layout(spec *wire.ChallengeSpec) counts.Layout {
@@ -70,12 +66,34 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
 	}
+	if hasLaterField(spec.ProtoReflect()) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: version 1 had no such terms", spec.Name)
+	}
 	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkTargets, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkNoise, checkInference, checkDictionary} {
 		if err := check(spec); err != nil {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
 		}
 	}
 	return nil
+}
+
+// hasLaterField reports whether a field that came after version 1 is set, at any depth. Those are numbered from 2000.
+func hasLaterField(m protoreflect.Message) (found bool) {
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Number() >= 2000:
+			found = true
+		case field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				found = found || hasLaterField(value.List().Get(i).Message())
+			}
+		default:
+			found = hasLaterField(value.Message())
+		}
+		return !found
+	})
+	return found
 }
 
 func checkTexts(spec *wire.ChallengeSpec) error {
@@ -127,19 +145,6 @@ func checkColumns(spec *wire.ChallengeSpec) error {
 // HasLargeRecords reports whether a challenge's records are images or signals with more values than a table can have
 // columns. Hospitals keep those on disk, and can neither prove inference nor train on them.
 func HasLargeRecords(spec *wire.ChallengeSpec) bool { return Pixels(spec.Shape) > MaxFeatures }
-
-// LargeRunBytes is the size above which a model's file makes its run large.
-const LargeRunBytes = 32 << 20
-
-// IsLargeRun reports whether a tally is on large records or has a very large model. Hospitals do those apart from
-// all other work, and can take many minutes over each.
-func IsLargeRun(spec *wire.ChallengeSpec, t *wire.Tally) bool {
-	if spec.MaxModelBytes <= LargeRunBytes {
-		return HasLargeRecords(spec)
-	}
-	submission, _ := SubmissionOf(t) // one that does not parse was never saved
-	return HasLargeRecords(spec) || submission.GetModelBytes() > LargeRunBytes
-}
 
 // RecordWidth returns how many values a model gets for each record.
 func RecordWidth(spec *wire.ChallengeSpec) int {

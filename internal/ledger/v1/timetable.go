@@ -2,8 +2,6 @@ package v1
 
 import (
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -12,8 +10,7 @@ import (
 // block's entries. A quiet ledger makes no blocks, so a member whose clock has passed an appointment sends a tick.
 
 const (
-	momentFormat = "2006-01-02 15:04:05 MST"
-	lastMs       = 253402300799_000 // the end of the year 9999
+	lastMs = 253402300799_000 // the end of the year 9999
 )
 
 func checkTimes(spec *wire.ChallengeSpec) error {
@@ -30,82 +27,3 @@ func checkTimes(spec *wire.ChallengeSpec) error {
 	}
 	return nil
 }
-
-// firstAppointment returns when the ledger must first act on a challenge, or 0.
-func firstAppointment(spec *wire.ChallengeSpec) int64 {
-	if spec.OpensMs != 0 {
-		return spec.OpensMs
-	}
-	return spec.ClosesMs
-}
-
-func (s *step) tick(_ uint32, tick *wire.Tick) error {
-	if len(s.agenda.Timetable) == 0 || tick.SeenHeight < s.agenda.TickedHeight || tick.SeenHeight >= s.at.Height {
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has had a newer tick, or waits for no time")
-	}
-	// This block's time may be old. The change of state brings another block, whose time is not.
-	s.agenda.TickedHeight = s.at.Height
-	return nil
-}
-
-func (s *step) keepAppointments() {
-	s.agenda.Timetable = slices.DeleteFunc(s.agenda.Timetable, func(next *wire.Appointment) (done bool) {
-		if s.at.TimeMs < next.DueMs {
-			return false
-		}
-		challenge := challenges.must(s.View, next.Challenge)
-		closesMs := challenge.Spec.ClosesMs
-		switch {
-		case closesMs != 0 && s.at.TimeMs >= closesMs:
-			challenge.Closed = true
-			s.beginFinal(challenge.Spec)
-			return true
-		case s.roster.KeyIsInherited: // it opens once the new members have their own key (the no-dealer rule)
-			return false
-		}
-		s.openChallenge(challenge)
-		next.DueMs = closesMs
-		return closesMs == 0
-	})
-}
-
-// open is for a challenge with no opening time.
-func (s *step) open(author []byte, open *wire.Open) error {
-	challenge, err := s.organised(author, open.Challenge)
-	switch {
-	case err != nil:
-		return err
-	case challenge.Closed || !challenge.Open && challenge.Spec.OpensMs != 0:
-		return mustBeOpen(challenge)
-	case challenge.Open:
-		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is open already", open.Challenge)
-	case s.roster.KeyIsInherited:
-		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the members have changed, and are generating a new key for %s; try again in a minute", open.Challenge)
-	}
-	s.openChallenge(challenge)
-	return nil
-}
-
-// openChallenge lets teams submit, and freezes every set of records (the rule against subtraction).
-func (s *step) openChallenge(challenge *wire.Challenge) {
-	challenge.Open = true
-	s.formCell(TestPanel(challenge.Spec.Name))
-	s.formCell(TrainingPanel(challenge.Spec.Name))
-}
-
-func mustBeOpen(challenge *wire.Challenge) error {
-	switch spec := challenge.Spec; {
-	case challenge.Withdrawn:
-		return wire.Refuse(wire.Reason_REASON_CLOSED, "the members have withdrawn %s; what the ledger had saved by then is still scored", spec.Name)
-	case challenge.Closed:
-		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s closed at %s; only what the ledger had saved by then counts, and \"tallyboard leaderboard\" shows that", spec.Name, moment(spec.ClosesMs))
-	case challenge.Open:
-		return nil
-	case spec.OpensMs != 0:
-		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s opens by itself at %s; wait until then", spec.Name, moment(spec.OpensMs))
-	default:
-		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s has not opened yet; ask its organiser when it will", spec.Name)
-	}
-}
-
-func moment(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(momentFormat) }

@@ -104,8 +104,8 @@ func TestABackupCarriesNoScrubOfItsMembersDisk(t *testing.T) {
 
 // F49. The last certificate on its disk is the former members'.
 func TestABackupThatEndsAtARemovalIsSound(t *testing.T) {
-	c := lt.NewUnder(2, 10)
-	change := c.Removal(0, 1, 2, 3, 4, 5)
+	c := lt.New(10)
+	change := c.Exposing(c.Removal(0, 1, 2, 3, 4, 5))
 	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
 	c.Reshare()
 	r, _ := membertest.Replica(t, c, 6)

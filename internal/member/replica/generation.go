@@ -41,9 +41,7 @@ func GenerationValues(g checkpoint.Generation) statedb.Values {
 func (r *Replica) Generation() checkpoint.Generation { return r.generation }
 
 // GenerationToName returns what this member's words name as their generation now.
-func (r *Replica) GenerationToName() []byte {
-	return ledger.GenerationToName(r.Head().Rules, r.generation.ID())
-}
+func (r *Replica) GenerationToName() []byte { return r.generation.ID() }
 
 // A recovery uses the numbers of tallies, ceremonies and heights again, and anyone may post a signed entry. So whatever speaks by those
 // names its generation, and counts in no other. A lost vouch would publish its counts for another tally, and a lost deal would pass for a lie.
@@ -67,10 +65,10 @@ var (
 
 // isOfOtherGeneration reports whether an entry, or something signed that it brings, must name this generation and does not.
 // Like [expiryOf] it decodes nothing.
-func (r *Replica) isOfOtherGeneration(s *state, entry []byte) bool {
-	id := ledger.GenerationToName(s.at.Rules, r.generation.ID())
+func (r *Replica) isOfOtherGeneration(entry []byte) bool {
+	id := r.generation.ID()
 	if len(id) == 0 {
-		return false // no block has been given up, or nothing names a generation yet
+		return false // no block has been given up
 	}
 	payloadOf := func(signed []byte) []byte { return protofield.First(signed, payloadField).Contents }
 	isOther := func(signed []byte) bool {
@@ -111,7 +109,7 @@ func (r *Replica) applyInGeneration(s *state, block *wire.Block) (*ledger.Outcom
 	var refused []int
 	rest := &wire.Block{Height: block.Height, TimeMs: block.TimeMs, Proposer: block.Proposer, Recovered: block.Recovered, MayHaveLost: block.MayHaveLost}
 	for i, entry := range block.Entries {
-		if r.isOfOtherGeneration(s, entry) {
+		if r.isOfOtherGeneration(entry) {
 			refused = append(refused, i)
 		} else {
 			rest.Entries = append(rest.Entries, entry)

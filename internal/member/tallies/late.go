@@ -77,6 +77,6 @@ func (w *Worker) mayAccuse(a *arrival) bool {
 	t, head := a.form.Tally, w.Replica.Head()
 	ended := cmp.Or(t.Result.GetAt(), t.Dropped)
 	isRecent := ended == nil || head.TimeMs-ended.TimeMs <= accusesWithin.Milliseconds()
-	return isRecent && ledger.TakesAccusations(t, head.Rules) &&
+	return isRecent && ledger.TakesAccusations(t) &&
 		ledger.AttemptOf(a.report) == ledger.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.GenerationToName())
 }

@@ -64,35 +64,3 @@ func TestOnlyAReportOfThisGenerationIsEvidence(t *testing.T) {
 		t.Errorf("over a false report of this one: %v", err)
 	}
 }
-
-// F300. The other members first met the hospital's report after the switch, when it had to name the generation.
-func TestAReportFromBeforeTheSwitchKeepsNoLaterOneOut(t *testing.T) {
-	for _, isSentHere := range []bool{true, false} {
-		c := lt.NewUnder(2, 4)
-		c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, hospitals), "ada")
-		g := c.Recover(nil)
-		r := recoveredRig(t, c, g)
-		number := c.Save("ada", "sepsis", "a model")
-		r.CatchUp()
-		r.Go(r.Worker.Run)
-		if err := r.deliver(0, c.Report(number, 0)); err != nil {
-			t.Fatal(err)
-		}
-		r.Await("its vouch", func() bool { return len(r.vouched(number)) == 1 })
-		c.SwitchRules(3)
-		r.CatchUp()
-		report := lt.Must(wire.Decode[wire.Report](lt.Must(wire.Decode[wire.Signed](c.Report(number, 0))).Payload))
-		report.Generation = g.ID()
-		second := wire.Encode(c.Key("h0").Sign(c.Trust.ID, report))
-		if !isSentHere {
-			r.Hold(second)
-		} else if err := r.deliver(0, second); err != nil {
-			t.Fatal(err)
-		}
-		vouch := &wire.Entry_Vouch{Vouch: &wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Hash: wire.Hash(second)}}}}
-		for _, member := range []uint32{2, 3} {
-			c.Accept(c.Entry(lt.MemberName(member), &wire.Entry{Generation: g.ID(), Step: vouch}))
-		}
-		r.Await("its second vouch", func() bool { return len(r.vouched(number)) == 2 })
-	}
-}

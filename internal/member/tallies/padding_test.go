@@ -11,25 +11,23 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestAModelThatCannotSeeOneInputsPaddingIsRefusedFromVersion3(t *testing.T) {
+func TestAModelThatCannotSeeOneInputsPaddingIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []uint32{2, 3} {
-		c := lt.NewUnder(rules, 4)
-		spec := c.Spec("sepsis")
-		spec.Features, spec.Scales, spec.Inference = nil, nil, wire.Inference_INFERENCE_OFF
-		for _, name := range []string{"vitals", "note"} {
-			spec.Inputs = append(spec.Inputs, &wire.Input{Name: name, Shape: []uint32{9}, MinShape: []uint32{1}})
-		}
-		c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
-		b, sums := onnx.NewBuilder(), []string(nil)
-		for _, name := range []string{"vitals", "note", "note_valid"} {
-			sums = append(sums, b.Op("ReduceSum", []string{b.Input(name, onnx.DataType_FLOAT, 9)}))
-		}
-		b.Output(b.Op("Sum", sums), onnx.DataType_FLOAT, 1)
-		r := stoppedRig(t, c)
-		_, err := r.Admit(r.Request("ada", "sepsis", b.Model().Bytes()), false)
-		if (rules == 2 && err != nil) || (rules == 3 && !strings.Contains(fmt.Sprint(err), "vitals_valid")) {
-			t.Errorf("under version %d: got %v", rules, err)
-		}
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.Features, spec.Scales, spec.Inference = nil, nil, wire.Inference_INFERENCE_OFF
+	for _, name := range []string{"vitals", "note"} {
+		spec.Inputs = append(spec.Inputs, &wire.Input{Name: name, Shape: []uint32{9}, MinShape: []uint32{1}})
+	}
+	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
+	b, sums := onnx.NewBuilder(), []string(nil)
+	for _, name := range []string{"vitals", "note", "note_valid"} {
+		sums = append(sums, b.Op("ReduceSum", []string{b.Input(name, onnx.DataType_FLOAT, 9)}))
+	}
+	b.Output(b.Op("Sum", sums), onnx.DataType_FLOAT, 1)
+	r := stoppedRig(t, c)
+	_, err := r.Admit(r.Request("ada", "sepsis", b.Model().Bytes()), false)
+	if !strings.Contains(fmt.Sprint(err), "vitals_valid") {
+		t.Errorf("got %v", err)
 	}
 }

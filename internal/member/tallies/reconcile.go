@@ -124,7 +124,7 @@ func (r *reviewer) reviewUrgent(v *ledger.View, agenda *wire.Agenda) {
 			wanted[string(offer.Submission.Signature)] = retriedFetch{sponsor: r.sponsorOf(offer.Vouchers), run: run}
 		}
 	}
-	for _, next := range v.WakingTimes(agenda) {
+	for _, next := range ledger.WakingTimes(agenda) {
 		if height := v.At().Height; r.Replica.Now().UnixMilli() >= next.DueMs {
 			wanted["tick"] = retriedFetch{sponsor: sponsor(r.Replica.Self()), run: func(ctx context.Context) error { return r.tick(ctx, height) }}
 		}
@@ -183,7 +183,7 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 		return err
 	}
 	r.wantAccusations(d, progress, wanted)
-	namesGeneration := len(ledger.GenerationToName(v.At().Rules, v.At().Generation)) > 0
+	namesGeneration := len(v.At().Generation) > 0
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r.commitments.forget(number, d.forgetCounted(progress))

@@ -22,13 +22,6 @@ var (
 	Figures = Format{"figures", []uint32{1, 2, 3}}
 )
 
-// Under returns the version that a new tally gets under these rules. Until a switch, an upgraded program
-// must use this and not its newest, or it would disagree with the others.
-func (f Format) Under(rules uint32) uint32 {
-	later, _ := slices.BinarySearch(f.versions, max(rules, 1)+1)
-	return f.versions[later-1]
-}
-
 // Newest returns the last version that this program knows.
 func (f Format) Newest() uint32 { return f.versions[len(f.versions)-1] }
 

@@ -1,18 +1,17 @@
 // Package version holds the version of each thing that outlasts a program, or passes between two.
 //
-// A consortium upgrades in two steps. First each party installs the new program, in its own time, and that
-// goes on behaving as the old one did. Then a quorum of members switches the rules, at a height.
-// docs/guides/upgrading.md says how, and CONTRIBUTING.md what a developer must do to raise each number here.
+// Old formats are read and never written, and old rules are never run.
+// docs/guides/upgrading.md says how a consortium upgrades, and CONTRIBUTING.md what a developer must do to raise each number here.
 package version
 
 import "fmt"
 
 const (
-	// Rules is the newest version of the ledger's rules that this program can run. It can run all earlier ones too.
+	// Rules is the version of the ledger's rules that this program runs. It migrates the state of earlier ones.
 	//
 	// It is also the version of receipts, since each carries a checkpoint that states the rules in force.
 	// So a quorum has signed it, and a receipt's format changes only when every reader has had time to upgrade.
-	Rules = 3
+	Rules = 4
 
 	// OldestLink to Link are the versions of the calls between parties that this program speaks.
 	OldestLink, Link = 2, 3
@@ -31,7 +30,7 @@ func (e *TooOld) Error() string {
 	return fmt.Sprintf("this program is too old: it knows %s up to version %d, and this takes version %d; upgrade Tallyboard", e.What, e.Known, e.Found)
 }
 
-// CheckRules returns a [*TooOld] if this program cannot run a version of the rules, nor read what they write.
+// CheckRules returns a [*TooOld] if this program cannot read what a version of the rules writes.
 func CheckRules(found uint32) error {
 	if found > Rules {
 		return &TooOld{What: "the ledger's rules and receipts", Found: found, Known: Rules}

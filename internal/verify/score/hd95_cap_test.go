@@ -19,7 +19,7 @@ func TestTheIntervalOfHD95EndsAtItsCap(t *testing.T) {
 	layout.Integers = slices.Repeat([]uint32{steps}, layout.TotalsInPart()*records)
 	clear(layout.Integers[:layout.TotalsInPart()])
 	cells := records * len(layout.Tables)
-	row := &wire.Row{Tally: 1, Figures: version.Rules, Cohort: []uint32{0}, Counts: lt.Must(layout.CountOutcomes(make([]int, cells), make([]uint16, cells)))}
+	row := &wire.Row{Tally: 1, Figures: version.Figures.Newest(), Cohort: []uint32{0}, Counts: lt.Must(layout.CountOutcomes(make([]int, cells), make([]uint16, cells)))}
 	s := lt.Must(score.Of(spec, &wire.Panel{Seats: []*wire.Seat{{Records: records}}}, row))
 	if ends, given := s.Metrics.Intervals["hd95"]; !given || ends[1] > most {
 		t.Errorf("with a cap of %d, HD95 has the interval %v", most, ends)

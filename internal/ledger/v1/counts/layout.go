@@ -47,46 +47,8 @@ func (l Layout) Validate() error {
 	return nil
 }
 
-// Admits says why a hospital with this many records cannot report, if it cannot.
-// Ask at enrolment, so that every enrolled hospital has a statement.
-func (l Layout) Admits(records uint64) error {
-	switch err := l.Validate(); {
-	case err != nil:
-		return err
-	case records == 0 || records > tally.MaxBound:
-		return fmt.Errorf("a test set has 1 to %d records", uint64(tally.MaxBound))
-	case l.PerRecord && records > uint64(l.maxLanes()):
-		return fmt.Errorf("a test set in this per-record challenge has at most %d records", l.maxLanes())
-	}
-	return nil
-}
-
 // Decrypted returns how many of a report's counts, from the first, are decrypted.
 func (l Layout) Decrypted() int { return l.part() * (1 + l.Subgroups()) }
-
-// A section is a table, with the places of its counts among those of all the records.
-// A subgroup's counts lie at the same places in a later part of the report.
-type section struct {
-	target.Table
-	bins *binning.Bins
-	// The matrix ends where the histogram begins. Either may be empty.
-	matrix, histogram, end int
-	// firstRow is the place of its first row's count in an enrolment.
-	firstRow int
-}
-
-func (l Layout) sections() []section {
-	sections, at, rows := make([]section, len(l.Tables)), 0, 0
-	for t, table := range l.Tables {
-		matrix, histogram := cellsOf(table)
-		sections[t] = section{Table: table, matrix: at, histogram: at + matrix, end: at + matrix + histogram, firstRow: rows}
-		if t < len(l.Binning) {
-			sections[t].bins = l.Binning[t]
-		}
-		at, rows = sections[t].end, rows+table.Rows
-	}
-	return sections
-}
 
 func cellsOf(t target.Table) (matrix, histogram int) {
 	if t.HasClasses() {

@@ -6,10 +6,6 @@ package counts
 // The noised counts are the histograms, and the matrices of tables without bins. Only they are decrypted, and
 // only with their noise. A matrix follows from its histogram, so decrypting both would cost twice as much privacy.
 
-// CountsPerRecord returns in how many of the noised counts each record is: one in each table,
-// for all the records and for one subgroup of each grouping. The noise's variance must grow with it.
-func (l Layout) CountsPerRecord() int { return len(l.Tables) * (1 + len(l.Groupings)) }
-
 // Noised returns how many counts get noise, which is how many ciphertexts hold it.
 func (l Layout) Noised() int {
 	if !l.Noisy {
@@ -23,12 +19,4 @@ func (l Layout) noisedInPart() (counts int) {
 		counts += table.Rows * table.Columns
 	}
 	return counts
-}
-
-// Published returns how many counts a score has on the ledger.
-func (l Layout) Published() int {
-	if l.Noisy {
-		return l.Noised()
-	}
-	return l.Decrypted()
 }

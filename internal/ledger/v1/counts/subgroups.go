@@ -65,18 +65,3 @@ func (l Layout) validateGroupings() error {
 	}
 	return nil
 }
-
-// constrainGroupings makes each grouping's subgroups add up to the whole, in each of a part's counts.
-func (l Layout) constrainGroupings(s *tally.Statement, countsInPart int) {
-	first := 1
-	for _, size := range l.Groupings {
-		for place := range countsInPart {
-			sum := make([]tally.Term, size)
-			for i := range sum {
-				sum[i] = tally.Term{Index: (first+i)*countsInPart + place, Coefficient: 1}
-			}
-			requireEqual(s, sum, tally.Term{Index: place})
-		}
-		first += size
-	}
-}

@@ -65,7 +65,7 @@ HEAVY := $(call listed,tools/heavy-tests.txt)
 # Every package but those that build the programs and run them. The slowest start first.
 UNITS = $$(go list ./internal/client ./internal/eval/sandbox ./internal/ledger/... ./internal/member/... ./internal/hospital/... ./... | grep -v -e /lab/e2e -e /lab/operator)
 # These start no goroutine, so the race detector would only slow their sweeps down. Every other package runs under it.
-SEQUENTIAL := /internal(/ledger(/.*)?|/eval/(challenge|metrics|quantize|trial)|/crypto/(dkg|intmodel))?$$
+SEQUENTIAL := /internal(/ledger(/.*)?|/eval/(challenge|metrics|quantize|trial)|/crypto/(dkg/dkgprover|intmodel))?$$
 
 # These limits end a hang, and are none on speed. They are for 32 cores, and grow on fewer.
 # A Go package that passes its limit names the tests that still run, and prints their stacks, as does a Python test or example.
@@ -117,9 +117,9 @@ test-heavy: build venv
 .PHONY: test-portable
 test-portable:
 	CGO_ENABLED=0 go test ./internal/eval/trial/nosandbox
-	go test -tags purego -run '^TestVectors' ./internal/crypto/rowproof ./internal/crypto/inference ./internal/crypto/tally ./internal/crypto/dkg
+	go test -tags purego -run '^TestVectors' ./internal/crypto/rowproof/... ./internal/crypto/inference/... ./internal/crypto/tally/... ./internal/crypto/dkg/...
 	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/crypto/group ./internal/crypto/scalars
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/crypto/rowproof ./internal/crypto/inference ./internal/crypto/tally ./internal/crypto/dkg
+	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/crypto/rowproof/... ./internal/crypto/inference/... ./internal/crypto/tally/... ./internal/crypto/dkg/...
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race. Each has its own time limit,
@@ -263,8 +263,8 @@ generate:
 # The row proof at its largest sizes, and on the portable arithmetic that other processors use.
 .PHONY: test-proofs
 test-proofs:
-	go test ./internal/crypto/rowproof -large
-	go test -tags purego ./internal/crypto/scalars ./internal/crypto/group/... ./internal/crypto/inference/... ./internal/crypto/rowproof ./internal/crypto/tally ./internal/crypto/dkg
+	go test ./internal/crypto/rowproof/rowprover -large
+	go test -tags purego ./internal/crypto/scalars ./internal/crypto/group/... ./internal/crypto/inference/... ./internal/crypto/rowproof/... ./internal/crypto/tally/... ./internal/crypto/dkg/...
 
 # Every fuzz target in turn, each on all cores.
 FUZZTIME ?= 10s

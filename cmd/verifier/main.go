@@ -13,6 +13,7 @@ import (
 	"errors"
 	"syscall/js"
 
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
@@ -77,7 +78,7 @@ func check(trustFile, data, model []byte) verdict {
 func verify(trust *identity.Trust, data, model []byte) (any, error) {
 	file := bufio.NewReader(bytes.NewReader(data))
 	if !jobreceipt.Detect(file) {
-		return receipt.NewVerifier(trust).VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: true})
+		return receipt.NewVerifier(trust).VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: quantize.Finder(model), AllowShort: true})
 	}
 	trained, err := jobreceipt.Verify(trust, file)
 	if err == nil && model != nil {

@@ -8,15 +8,18 @@
 //	group       ristretto255, with fast arithmetic in batches
 //	transcript  the Fiat-Shamir transcript from which every proof draws its challenges
 //	shamir      secret sharing, and interpolation in the exponent
-//	rowproof    proves that ciphertexts hold bounded integers which meet linear constraints
-//	tally       makes reports, checks and sums them, and decrypts the sum from t shares
+//	rowproof    checks that ciphertexts hold bounded integers which meet linear constraints
+//	tally       checks reports and sums them, and decrypts the sum from t shares
 //	dkg         generates and reshares the collective key, with no dealer
 //	coin        a random value that a threshold of members toss together
 //
 // The proof that the counts are a model's results:
 //
 //	intmodel    a model in integers, which gives the same result on every machine
-//	inference   proves and verifies that
+//	inference   checks that proof
+//
+// Each of those packages holds a verifier, and what both sides work out. Its prover is in a package inside it whose name ends in "prover",
+// so that whoever reviews the check of a receipt need read none.
 //
 // Besides those, merkle is the tree over the ledger's state, parallel spreads a prover's loops over
 // cores, and vectors reads the frozen test vectors.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
@@ -243,7 +244,7 @@ func checkReport(form *ledger.Form, blob []byte, kept *auditlog.Record, counts [
 	}
 	sent.Statement.SplitsSeed = kept.SplitsSeed
 	encrypts := func(counts []uint64) bool {
-		return form.Key.Encrypts(sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed))
+		return tallyprover.Encrypts(form.Key, sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed))
 	}
 	if encrypts(counts) {
 		return nil

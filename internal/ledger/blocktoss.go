@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/coin/coinprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -50,7 +51,7 @@ func (f *Form) SampleCoin(c *wire.Coin, value coin.Value, digest []byte) coin.Va
 
 // AnswerBlock returns a member's share of a block's toss. The member must answer only for a root that [View.BlockOf] gives.
 func (f *Form) AnswerBlock(keyShare *tally.KeyShare, root []byte) (*wire.CoinAnswer, error) {
-	share, err := BlockToss(f.Consortium, keyShare.Key(), root).Share(keyShare)
+	share, err := coinprover.Share(BlockToss(f.Consortium, keyShare.Key(), root), keyShare)
 	return &wire.CoinAnswer{Root: root, KeyEpoch: f.Enrolment.KeyEpoch, Sharing: Sharing(keyShare.Key()), Share: share}, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -31,7 +32,7 @@ func TestAnUpdateFromRecordsThatWereNeverEnrolledIsRefused(t *testing.T) {
 	if slices.Equal(update, c.Counts(number, 0)) {
 		bugtest.SetUpFailed(t, "the update is the true one")
 	}
-	proved := lt.Must(form.Key.Report(lt.Must(form.Statement()), form.Plaintext(update, form.Noise(hospital, update)), nil))
+	proved := lt.Must(tallyprover.Report(form.Key, lt.Must(form.Statement()), form.Plaintext(update, form.Noise(hospital, update)), nil))
 	report, author, err := identity.Parse[wire.Report](c.Trust.ID, form.Blob(hospital, proved, nil, nil))
 	if _, errs := form.Key.CheckReports([]tally.SentReport{lt.Must(form.Sent(lt.Must(report, err), author))}); errs[0] == nil {
 		t.Errorf("the update %v passed, and the true one is %v", update, c.Counts(number, 0))

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -64,7 +65,7 @@ func TestReportsWithTheWrongNoiseAreRefused(t *testing.T) {
 		changed := *form
 		changed.Tally, changed.Spec = proto.CloneOf(form.Tally), proto.CloneOf(form.Spec)
 		change(&changed)
-		return form.Key.Report(ledgertest.Must(changed.Statement()), counts, c.Anchors(1, 0))
+		return tallyprover.Report(form.Key, ledgertest.Must(changed.Statement()), counts, c.Anchors(1, 0))
 	}
 	if _, err := prove(func(*ledger.Form) {}, beyond); err == nil || !strings.Contains(err.Error(), "bound") {
 		t.Errorf("proving noise beyond its bound: %v", err)

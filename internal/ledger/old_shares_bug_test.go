@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -23,7 +24,7 @@ func TestAfterAGrowthFewerThanTMembersCannotOpenAReport(t *testing.T) {
 	var sent []tally.SentShare
 	for _, m := range founders {
 		share := lt.Must(lt.Must(c.View().Ceremony(ledger.Sharing(first))).Share(c.Member(m).DealKey()))
-		sent = append(sent, tally.SentShare{Member: share.Member(), Bytes: lt.Must(share.Share(alone))})
+		sent = append(sent, tally.SentShare{Member: share.Member(), Bytes: lt.Must(tallyprover.Share(share, alone))})
 	}
 	shares, _ := alone.CheckShares(sent)
 	if counts, err := alone.Decrypt(shares); err == nil {

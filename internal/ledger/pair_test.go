@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -71,7 +71,7 @@ func TestAPairIsNeverItsTeamsBest(t *testing.T) {
 		c.Pass(c.HospitalMotion(name))
 		enrol := c.Enrolment(name, spec.Name, 10, 0)
 		e := &wire.Enrolment{Key: c.Key(name).Public(), Commitment: enrol.Commitment, Records: 10}
-		set := lt.Must(proving.NewTestSet(t.Context(), c.Trust.ID, spec, e, make([]int32, 10), []int{0, 1, 0, 1, 0, 1, 0, 1, 0, 1}, [32]byte{}, 1))
+		set := lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, e, make([]int32, 10), []int{0, 1, 0, 1, 0, 1, 0, 1, 0, 1}, [32]byte{}, 1))
 		enrol.FeatureCommitments = set.FeatureCommitments()
 		c.Accept(c.Entry(name, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}}))
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -34,7 +35,7 @@ func enrolWard(c *lt.Consortium, hospital, panel string, w ward) *wire.Enrol {
 	layout.Stated = lt.Must(layout.RoundSubgroups(kinds, func(subgroup int) uint64 { return uint64(wire.Hash([]byte(hospital))[subgroup]) }))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash([]byte(hospital)), Records: uint64(len(kinds)), Subgroups: layout.Stated}
 	statement := lt.Must(ledger.EnrolmentStatement(c.Trust.ID, panel, challenge.Spec, e))
-	proved := lt.Must(lt.Must(c.View().Key(challenge.KeyEpoch)).Enrol(statement, lt.Must(layout.EnrolmentCounts(kinds)), c.Key(hospital).Derive("test enrolment")))
+	proved := lt.Must(tallyprover.Enrol(lt.Must(c.View().Key(challenge.KeyEpoch)), statement, lt.Must(layout.EnrolmentCounts(kinds)), c.Key(hospital).Derive("test enrolment")))
 	return &wire.Enrol{Panel: panel, Commitment: e.Commitment, Records: e.Records, ClassCounts: proved, Subgroups: e.Subgroups}
 }
 

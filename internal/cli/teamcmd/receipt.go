@@ -163,7 +163,7 @@ func (a *app) verify() *cobra.Command {
 					return err
 				}
 			}
-			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: allowShort})
+			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: quantize.Finder(model), AllowShort: allowShort})
 			if err != nil {
 				return a.printRejection(err)
 			}

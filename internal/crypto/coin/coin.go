@@ -6,7 +6,7 @@
 //
 //  1. Everyone names the same toss with [New], which hashes its purpose and
 //     context to a point P.
-//  2. Each member publishes [Toss.Share]: its key share times P, with a proof.
+//  2. Each member publishes coinprover.Share: its key share times P, with a proof.
 //  3. Whoever collects the shares checks them with [Toss.CheckShares], which
 //     names any member that lied, and joins t of them with [Toss.Combine].
 //  4. Anyone checks the resulting proofs, many at once, with [Verify].
@@ -54,6 +54,12 @@ func New(key *tally.Key, purpose string, context ...[]byte) *Toss {
 	return &Toss{key: key, name: name, point: *group.HashToPoint("coin", name), need: key.Threshold(), good: new(goodPieces)}
 }
 
+// Key returns the sharing under which the coin is tossed.
+func (t *Toss) Key() *tally.Key { return t.key }
+
+// Point returns a copy of P.
+func (t *Toss) Point() *group.Point { return new(t.point) }
+
 // Needing returns the same toss, with proofs that hold n shares if that is more than t.
 // The value is the same, and a proof then also shows that n members took part.
 func (t *Toss) Needing(n int) *Toss {
@@ -62,9 +68,9 @@ func (t *Toss) Needing(n int) *Toss {
 	return &stricter
 }
 
-// value hashes the encoding of V, the secret key times P. Nothing else of the
+// ValueOf hashes the encoding of V, the secret key times P. Nothing else of the
 // shares may go in, or whoever collects them could choose among many values.
-func (t *Toss) value(v []byte) Value {
+func (t *Toss) ValueOf(v []byte) Value {
 	h := transcript.New("coin-value")
 	h.Append("name", t.name)
 	h.Append("V", v)

@@ -58,7 +58,7 @@ func (t *Toss) Combine(shares []*Share) (Value, []byte, error) {
 	for _, s := range shares {
 		proof = append(binary.LittleEndian.AppendUint32(proof, s.member), s.bytes...)
 	}
-	return t.value(proof[:group.PointSize]), proof, nil
+	return t.ValueOf(proof[:group.PointSize]), proof, nil
 }
 
 func lagrange(shares []*Share) []group.Scalar {
@@ -102,7 +102,7 @@ func Verify(claims []Claim) (values []Value, errs []error) {
 		case errs[i] != nil:
 			errs[i] = fmt.Errorf("coin: %w", errs[i])
 		case allHold || c.holds():
-			values[i] = c.Toss.value(c.Proof[:group.PointSize])
+			values[i] = c.Toss.ValueOf(c.Proof[:group.PointSize])
 			c.Toss.remember(c.Proof)
 		default:
 			errs[i] = ErrProof

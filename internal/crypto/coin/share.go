@@ -21,30 +21,8 @@ const (
 // ErrShare is the verdict on a well-formed share whose proof fails.
 var ErrShare = errors.New("the proof fails: the share is wrong, or made for another toss, member or sharing")
 
-// Share returns a member's share of the toss. The same toss always gives the
-// same bytes, across restarts too.
-func (t *Toss) Share(s *tally.KeyShare) ([]byte, error) {
-	if !s.Key().Equal(t.key) {
-		return nil, fmt.Errorf("coin: member %d's key share is of epoch %d, and the toss of epoch %d", s.Member(), s.Key().Epoch(), t.key.Epoch())
-	}
-	x, times := s.Secret(), group.Multiplier(&t.point)
-	return t.prove(s.Member(), x, times(x).Bytes(), times), nil
-}
-
-// prove appends the proof to the encoding of D. times multiplies P.
-func (t *Toss) prove(member uint32, x *group.Scalar, d []byte, times func(*group.Scalar) *group.Point) []byte {
-	// The nonce is hashed from the secret and all that the challenge depends on,
-	// as in Ed25519, so that no nonce can meet two challenges.
-	h := t.transcript("coin-nonce", member, d)
-	h.Append("secret", x.Bytes())
-	k := h.Challenge("k")
-
-	points := group.AppendPoints(d, []group.Point{*new(group.Point).ScalarBaseMult(k), *times(k)})
-	z := k.MultiplyAdd(t.challenge(member, points), x, k)
-	return append(points, z.Bytes()...)
-}
-
-func (t *Toss) transcript(protocol string, member uint32, points []byte) *transcript.Transcript {
+// Transcript starts a hash of the toss, a member and some points.
+func (t *Toss) Transcript(protocol string, member uint32, points []byte) *transcript.Transcript {
 	h := transcript.New(protocol)
 	h.Append("name", t.name)
 	h.Append("key", t.key.Bytes())
@@ -53,9 +31,9 @@ func (t *Toss) transcript(protocol string, member uint32, points []byte) *transc
 	return h
 }
 
-// challenge returns c, given the encodings of D, R1 and R2.
-func (t *Toss) challenge(member uint32, points []byte) *group.Scalar {
-	return t.transcript("coin-share", member, points).Challenge("c")
+// Challenge returns c, given the encodings of D, R1 and R2.
+func (t *Toss) Challenge(member uint32, points []byte) *group.Scalar {
+	return t.Transcript("coin-share", member, points).Challenge("c")
 }
 
 // A Share is a member's share of one toss that has passed its check.
@@ -83,7 +61,7 @@ func (t *Toss) newShare(member uint32, b []byte, points []group.Point) (*Share, 
 	}
 	return &Share{
 		toss: t, member: member, bytes: b,
-		x: x, d: &points[0], r1: &points[1], r2: &points[2], c: t.challenge(member, b[:sharePoints]), z: z,
+		x: x, d: &points[0], r1: &points[1], r2: &points[2], c: t.Challenge(member, b[:sharePoints]), z: z,
 	}, nil
 }
 

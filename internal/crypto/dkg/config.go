@@ -51,7 +51,7 @@ func (c *Config) check() error {
 	case c.Previous != nil && c.Epoch <= c.Previous.Epoch():
 		return fmt.Errorf("epoch %d does not follow the previous key's, %d", c.Epoch, c.Previous.Epoch())
 	}
-	if err := tally.CheckMembers(c.memberIDs()); err != nil {
+	if err := tally.CheckMembers(c.MemberIDs()); err != nil {
 		return err
 	}
 	owners := make(map[DealKey]uint32, n)
@@ -73,7 +73,7 @@ func (c *Config) clone() Config {
 	return clone
 }
 
-func (c *Config) memberIDs() []uint32 {
+func (c *Config) MemberIDs() []uint32 {
 	ids := make([]uint32, len(c.Members))
 	for i, m := range c.Members {
 		ids[i] = m.ID
@@ -86,7 +86,7 @@ func (c *Config) dealers() []uint32 {
 	if c.Previous != nil {
 		return c.Previous.Members()
 	}
-	return c.memberIDs()
+	return c.MemberIDs()
 }
 
 // dealsNeeded is how many good deals make a key. Every threshold
@@ -101,7 +101,7 @@ func (c *Config) dealsNeeded() int {
 // header begins every record, and carries the version of its format.
 const header = "tallyboard/v1/dkg\n"
 
-func (c *Config) encode() []byte {
+func (c *Config) Encode() []byte {
 	b := appendCounted([]byte(header), c.Context)
 	b = binary.LittleEndian.AppendUint64(b, c.Epoch)
 	for _, n := range []int{c.Threshold, c.Quorum, len(c.Members)} {

@@ -10,7 +10,7 @@
 //  4. reads [Ceremony.Key] when the round is [Finished].
 //
 // A member keeps nothing but the seed of its [PrivateKey]. It asks
-// [Ceremony.Next] what to send. At the end it hands the sealed shares to
+// dkgprover.Next what to send. At the end it hands the sealed shares to
 // [Ceremony.Restore], and [Ceremony.Share] rebuilds its key share. Anyone else calls [Verify].
 //
 // The protocol is Pedersen's, with deals that anyone can verify: each proves that every

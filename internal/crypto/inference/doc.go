@@ -1,4 +1,4 @@
-// Package inference proves in zero knowledge, with no trusted set-up, that the
+// Package inference checks a proof in zero knowledge, with no trusted set-up, that the
 // counts in a report's ciphertexts are a public model's results on a hospital's
 // enrolled records.
 //
@@ -15,12 +15,6 @@
 // docs/reference/protocol.md gives the equations, whose symbols the code uses, and the
 // arguments for soundness and hiding.
 //
-// A hospital calls [Enrol] once, and publishes the [Enrolment]. For each model it:
-//
-//  1. Calls [TestSet.Commit], which evaluates the model on every record.
-//  2. Gets a coin for [Commitment.Digest], unless the proof is exact.
-//  3. Encrypts its counts, and calls [Prove].
-//
 // A verifier must:
 //
 //  1. Take every part of a [Subject] from the ledger.
@@ -31,4 +25,7 @@
 //     claims that it returns along with the row proofs.
 //
 // Every function is safe for concurrent use.
+//
+// Package inferenceprover makes the proofs. [Layout], [Public], [Function] and the fields of a [Model] are what both sides
+// work out from the statement. They are exported for that package alone.
 package inference

@@ -1,16 +1,9 @@
 package inference
 
 import (
-	"context"
-	"encoding/binary"
-	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
-	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
-	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
@@ -21,251 +14,29 @@ import (
 // sampled records' features are in range. A record that is out of range can never
 // be proved, so it counts among those that [Bound] allows to be misreported.
 type Enrolment struct {
-	*pagination
-	encoded []byte
-	points  []group.Point // by column, which is a pack or at last the rows, and then by page
-	digest  [32]byte
+	*Pagination
+	Encoded []byte
+	Points  []group.Point // by column, which is a pack or at last the rows, and then by page
+	Digest  [32]byte
 }
 
 // ParseEnrolment decodes an enrolment of this many records.
 func ParseEnrolment(schema Schema, records int, b []byte) (*Enrolment, error) {
-	p, err := schema.paginate(records)
+	p, err := schema.Paginate(records)
 	if err != nil {
 		return nil, err
 	}
-	e := &Enrolment{pagination: p, encoded: slices.Clone(b), points: make([]group.Point, p.enrolledPoints())}
-	if group.DecodePoints(e.points, b) != nil {
+	e := &Enrolment{Pagination: p, Encoded: slices.Clone(b), Points: make([]group.Point, p.EnrolledPoints())}
+	if group.DecodePoints(e.Points, b) != nil {
 		return nil, ErrEnrolment
 	}
 	t := transcript.New("inference/enrolment")
-	schema.appendTo(t)
+	schema.AppendTo(t)
 	appendInts(t, "records", records)
 	t.Append("enrolment", b)
-	e.digest = digestOf(t)
+	e.Digest = digestOf(t)
 	return e, nil
 }
 
 // Bytes returns what the hospital publishes.
-func (e *Enrolment) Bytes() []byte { return slices.Clone(e.encoded) }
-
-// TestSet is a hospital's records, with what opens its enrolment. It is secret, and immutable.
-type TestSet struct {
-	*pagination
-	enrolment *Enrolment
-	seed      [32]byte
-	features  []int32 // by record
-
-	// These are by place, which in the first table differs from the record's number only if there is a front.
-	// Only the rows are for every table.
-	recordAt []int32
-	rows     []uint16
-	packed   [][]scalars.Limbs // for each pack
-
-	blinders []group.Scalar // of the enrolment's points
-}
-
-// Enrol commits to records, on as many cores as there are workers. features holds
-// one record after another. It is kept, and must not change. So does rows, with a row for each table.
-//
-// The same arguments give the same enrolment, so a hospital need keep nothing but
-// its records and the seed, which must be secret and uniform. A seed that is used
-// again shows only whether the schema, the context and all records were the same.
-func Enrol(ctx context.Context, schema Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
-	return EnrolInto(ctx, nil, schema, context, features, rows, seed, workers)
-}
-
-// A PackStore keeps the packed features, which would take most of a set's memory.
-type PackStore interface {
-	// Reserve is called first, with the number of packs in all records together. If it returns false, they stay in the heap.
-	Reserve(packs int) bool
-	// Put copies some to their place. It is called from several goroutines. A failure is for All to report.
-	Put(first int, packs []scalars.Limbs)
-	// All returns them once all have been put. It may return none, and the set can then prove nothing.
-	All() ([]scalars.Limbs, error)
-}
-
-type packsInHeap struct{ packs []scalars.Limbs }
-
-func (h *packsInHeap) Reserve(packs int) bool {
-	h.packs = make([]scalars.Limbs, packs)
-	return true
-}
-
-func (h *packsInHeap) Put(first int, packs []scalars.Limbs) { copy(h.packs[first:], packs) }
-func (h *packsInHeap) All() ([]scalars.Limbs, error)        { return h.packs, nil }
-
-// EnrolInto is [Enrol] with a store, or nil for the heap.
-func EnrolInto(ctx context.Context, store PackStore, schema Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
-	p, err := schema.paginate(len(rows) / max(len(schema.Rows), 1))
-	if err != nil {
-		return nil, err
-	}
-	if !schema.admits(features, rows) {
-		return nil, ErrWitness
-	}
-	t := &TestSet{pagination: p, seed: seed, features: features}
-	t.recordAt, err = schema.arrange(rows)
-	if err != nil {
-		return nil, err
-	}
-	t.rows, t.blinders = byPlace(t, rows), t.deriveBlinders(context, rows)
-	if store == nil || !store.Reserve(t.packs()*t.records) {
-		store = new(packsInHeap)
-		store.Reserve(t.packs() * t.records)
-	}
-	points, err := t.commit(parallel.New(ctx, workers), store)
-	if err != nil {
-		return nil, err
-	}
-	packs, err := store.All()
-	if err != nil {
-		return nil, err
-	}
-	t.packed = slices.Collect(slices.Chunk(packs, t.records))
-	t.enrolment, err = ParseEnrolment(schema, t.records, group.AppendPoints(nil, points))
-	if err != nil {
-		return nil, err
-	}
-	return t, nil
-}
-
-// Enrolment returns the public commitment to the records.
-func (t *TestSet) Enrolment() *Enrolment { return t.enrolment }
-
-func (t *TestSet) record(number int) []int32 {
-	n := len(t.schema.Features)
-	return t.features[number*n:][:n]
-}
-
-func (s Schema) admits(features []int32, rows []int) bool {
-	if len(features)*len(s.Rows) != len(rows)*len(s.Features) || len(rows)%len(s.Rows) != 0 {
-		return false
-	}
-	for record := range slices.Chunk(features, len(s.Features)) {
-		for f, v := range record {
-			if r := s.Features[f]; v < r.Min || v > r.Max {
-				return false
-			}
-		}
-	}
-	for i, row := range rows {
-		if row < 0 || row >= s.Rows[i%len(s.Rows)] {
-			return false
-		}
-	}
-	return true
-}
-
-// rareRows returns, for each row of the first table, whether it is rare.
-func (s Schema) rareRows() []bool {
-	rare := make([]bool, s.Rows[0])
-	for _, row := range s.Rare {
-		rare[row] = true
-	}
-	return rare
-}
-
-// arrange returns the record at each place: the rare ones first, and then the others.
-func (s Schema) arrange(rows []int) ([]int32, error) {
-	var rare, common []int32
-	isRare, records := s.rareRows(), len(rows)/len(s.Rows)
-	for record := range records {
-		if isRare[rows[record*len(s.Rows)]] {
-			rare = append(rare, int32(record))
-		} else {
-			common = append(common, int32(record))
-		}
-	}
-	if len(rare) > s.Front(records) {
-		return nil, ErrFront
-	}
-	return slices.Concat(rare, common), nil
-}
-
-// byPlace rearranges a list that has one record after another, each with an entry for every table.
-func byPlace[T int | uint16](t *TestSet, byRecord []T) []uint16 {
-	column, tables := make([]uint16, len(byRecord)), t.tables()
-	for table := range tables {
-		for place, record := range t.recordAt {
-			column[table*t.records+place] = uint16(byRecord[int(record)*tables+table])
-		}
-	}
-	return column
-}
-
-// pack returns some packs, from first on, of each place in a page of the first table.
-func (t *TestSet) pack(first, count int, page page) [][]scalars.Limbs {
-	firstOf := func(pack int) int {
-		return sort.Search(len(t.positions), func(f int) bool { return t.positions[f].pack >= pack })
-	}
-	from, to := firstOf(first), firstOf(first+count)
-	positions, ranges := t.positions[from:to], t.schema.Features[from:to]
-	packed := slices.Collect(slices.Chunk(make([]scalars.Limbs, count*page.filled), page.filled))
-	for i, record := range t.recordAt[page.first:][:page.filled] {
-		for f, v := range t.record(int(record))[from:to] {
-			at, u := positions[f], uint64(int64(v)-int64(ranges[f].Min))
-			limbs, shift := packed[at.pack-first][i][at.bit/64:], at.bit%64
-			limbs[0] |= u << shift
-			if len(limbs) > 1 {
-				limbs[1] |= u >> (64 - shift)
-			}
-		}
-	}
-	return packed
-}
-
-func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
-	h := transcript.New("inference/blinders")
-	h.Append("seed", t.seed[:])
-	h.Append("context", context)
-	t.schema.appendTo(h)
-	var b []byte
-	for record := range t.records {
-		b = b[:0]
-		for _, row := range rows[record*t.tables():][:t.tables()] {
-			b = binary.LittleEndian.AppendUint32(b, uint32(row))
-		}
-		for _, v := range t.record(record) {
-			b = binary.LittleEndian.AppendUint32(b, uint32(v))
-		}
-		h.Append("record", b)
-	}
-	return h.Challenges("beta", t.enrolledPoints())
-}
-
-func (t *TestSet) commit(workers parallel.Pool, store PackStore) ([]group.Point, error) {
-	points := make([]group.Point, t.packs()*t.tablePages())
-	// The packs of one page are made together, so that the features are read once.
-	// Each pass over a page of images takes a fault for every record, so a task makes several packs.
-	together := min(ceil(t.packs(), 32), 12)
-	tasks := ceil(t.packs(), together)
-	if err := workers.Each(tasks*t.tablePages(), func(task int) {
-		first, k := task%tasks*together, task/tasks
-		for i, packed := range t.pack(first, min(together, t.packs()-first), t.pages[k]) {
-			pack := first + i
-			n := pack*t.tablePages() + k
-			points[n] = *pedersen.Commit(packed, max(t.packWidth[pack], 1), &t.blinders[n])
-			store.Put(pack*t.records+t.pages[k].first, packed)
-		}
-	}); err != nil {
-		return nil, err
-	}
-	rows, err := t.commitColumn(workers, t.rows, slices.Max(t.schema.Rows), t.blinders[len(points):])
-	return append(points, rows...), err
-}
-
-// pagesTogether returns how many of some pages make one task: enough to fill the processor's lanes
-// several times, unless that would leave workers idle.
-func pagesTogether(pages int, workers parallel.Pool) int {
-	const lanes, most = 8, 32
-	return workers.Grain(pages, lanes, most)
-}
-
-// commitColumn commits to each page of a column whose entries are below limit.
-func (p *pagination) commitColumn(workers parallel.Pool, column []uint16, limit int, blinders []group.Scalar) ([]group.Point, error) {
-	points, pages := make([]group.Point, len(p.pages)), byPage(p.pages, column)
-	width := max(bits.Len(uint(limit-1)), 1)
-	return points, workers.Split(len(pages), pagesTogether(len(pages), workers), func(from, to int) {
-		copy(points[from:], pedersen.CommitSmall(pages[from:to], p.pageSize, width, blinders[from:to]))
-	})
-}
+func (e *Enrolment) Bytes() []byte { return slices.Clone(e.Encoded) }

@@ -21,9 +21,3 @@ var (
 	ErrPages       = errors.New("the proof's sums are not those of its pages")
 	ErrCounts      = errors.New("the ciphertexts, the committed outcomes and the sample do not agree")
 )
-
-// A prover's answers when its secrets do not fit. Their text never depends on a record.
-var (
-	ErrWitness = errors.New("the records, the outcomes or the ciphertexts do not fit the statement")
-	ErrFront   = errors.New("the rare records do not fit in the front; leave some out, or add common records")
-)

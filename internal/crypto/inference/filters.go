@@ -9,17 +9,17 @@ import (
 // row 0 in every window, and the rows are added up once, however many windows there are.
 
 // weighFilters adds the filters' part to each gate's weight, and sets that of each operand.
-func (w *weights) weighFilters() {
-	w.onOperands = make([]group.Scalar, len(w.program.Operands))
+func (w *Weights) weighFilters() {
+	w.onOperands = make([]group.Scalar, len(w.Program.Operands))
 	var sums []scalars.Sum
 	var kernel, scaled []group.Scalar
-	for _, f := range w.program.Filters {
+	for _, f := range w.Program.Filters {
 		taps := len(f.Rows[0])
 		sums, kernel = append(sums[:0], make([]scalars.Sum, taps)...), kernel[:0]
 		for j, row := range f.Rows {
 			by := scalars.One()
 			if j > 0 {
-				by = &w.alpha[j*f.Step-1]
+				by = &w.Alpha[j*f.Step-1]
 			}
 			for i, k := range row {
 				sums[i].Add(by, k)
@@ -33,23 +33,23 @@ func (w *weights) weighFilters() {
 			for _, v := range window.Operands {
 				scaled = append(scaled, w.onOperands[v])
 			}
-			scalars.AddScaled(scaled, &w.alpha[window.First], kernel)
+			scalars.AddScaled(scaled, &w.Alpha[window.First], kernel)
 			for i, v := range window.Operands { // no operand is in a window twice
 				w.onOperands[v] = scaled[i]
 			}
 		}
 	}
-	for v, o := range w.program.Operands {
+	for v, o := range w.Program.Operands {
 		if o.IsGate {
-			kappa := &w.kappa[w.sideOf[o.Number]]
+			kappa := &w.Kappa[w.sideOf[o.Number]]
 			kappa.Add(kappa, &w.onOperands[v])
 		}
 	}
 }
 
-// eachFilteredWire calls use with each wire that the filters can read, and its weight in the constraints' linear parts.
-func (w *weights) eachFilteredWire(use func(wire int32, weight *group.Scalar)) {
-	for v, o := range w.program.Operands {
+// EachFilteredWire calls use with each wire that the filters can read, and its weight in the constraints' linear parts.
+func (w *Weights) EachFilteredWire(use func(wire int32, weight *group.Scalar)) {
+	for v, o := range w.Program.Operands {
 		if !o.IsGate {
 			use(o.Number, &w.onOperands[v])
 		}

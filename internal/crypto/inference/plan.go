@@ -69,14 +69,14 @@ type use struct {
 
 // newPlan returns nil if a coefficient is too large for a machine.
 func (m *Model) newPlan() *plan {
-	c := m.program
+	c := m.Program
 	if !fitsMachine(c.Circuit) {
 		return nil
 	}
-	p := &planner{Model: m, plan: &plan{words: make([]wordSteps, m.words)}, cellOf: make([]int, len(c.Wires)), freed: make([][]int, m.words+1)}
-	p.one, p.alpha, p.byTerm, p.link = p.take(1), p.take(max(len(c.Constraints), 1)), p.take(len(m.terms)), p.take(c.Features+len(c.Outcomes))
-	p.factors, p.entries, p.out = p.take(m.words), p.take(64), p.take(4)
-	p.linear, p.right = p.take(len(c.Constraints)), p.take(len(m.terms))
+	p := &planner{Model: m, plan: &plan{words: make([]wordSteps, m.Words)}, cellOf: make([]int, len(c.Wires)), freed: make([][]int, m.Words+1)}
+	p.one, p.alpha, p.byTerm, p.link = p.take(1), p.take(max(len(c.Constraints), 1)), p.take(len(m.Terms)), p.take(c.Features+len(c.Outcomes))
+	p.factors, p.entries, p.out = p.take(m.Words), p.take(64), p.take(4)
+	p.linear, p.right = p.take(len(c.Constraints)), p.take(len(m.Terms))
 	for n := 1; n < len(c.Constraints); n++ {
 		p.powers.Add(p.alpha+n, p.one, [2]int{p.alpha + n/2, p.alpha + (n-1)/2})
 	}
@@ -85,12 +85,12 @@ func (m *Model) newPlan() *plan {
 	}
 	p.findLifetimes()
 	p.findUses()
-	for w := range m.words {
+	for w := range m.Words {
 		p.addWord(w)
 	}
 	p.addDot(p.right, p.alpha, len(c.Constraints), func(n int) int { return p.linear + n }, [2]int{p.right, p.one})
-	p.addDot(p.out, p.byTerm, len(m.terms), func(t int) int { return p.cellOf[m.terms[t].left] })
-	p.addDot(p.out+1, p.byTerm, len(m.terms), func(t int) int { return p.right + t })
+	p.addDot(p.out, p.byTerm, len(m.Terms), func(t int) int { return p.cellOf[m.Terms[t].Left] })
+	p.addDot(p.out+1, p.byTerm, len(m.Terms), func(t int) int { return p.right + t })
 	p.addDot(p.out+2, p.link, len(p.linked), func(i int) int { return p.cellOf[p.linked[i]] })
 	p.addDot(p.out+3, p.one, 1, func(int) int { return p.cellOf[circuit.One] })
 	return p.plan
@@ -122,7 +122,7 @@ func (p *planner) fresh() (cell int) {
 }
 
 func (p *planner) findLifetimes() {
-	c, bits := p.program, 0
+	c, bits := p.Program, 0
 	p.made, p.needed = make([]int, len(c.Wires)), make([]int, len(c.Wires))
 	for n := range c.Wires {
 		bits += c.Wires[n].Width()
@@ -138,18 +138,18 @@ func (p *planner) findLifetimes() {
 		p.linked = append(p.linked, outcome.Wire)
 	}
 	for _, wire := range p.linked {
-		p.needed[wire] = p.Model.words
+		p.needed[wire] = p.Model.Words
 	}
-	for _, term := range p.Model.terms {
-		p.needed[term.left] = p.Model.words
+	for _, term := range p.Model.Terms {
+		p.needed[term.Left] = p.Model.Words
 	}
 }
 
 // findUses also adds the steps that weigh each gate.
 func (p *planner) findUses() {
-	p.inConstraints, p.inGates = make([][]use, p.Model.words), make([][]use, p.Model.words)
-	room := make([]int, p.Model.words)
-	for _, constraint := range p.program.Constraints {
+	p.inConstraints, p.inGates = make([][]use, p.Model.Words), make([][]use, p.Model.Words)
+	room := make([]int, p.Model.Words)
+	for _, constraint := range p.Program.Constraints {
 		for _, term := range constraint.Linear {
 			room[p.made[term.Wire]]++
 		}
@@ -157,16 +157,16 @@ func (p *planner) findUses() {
 	for w := range room {
 		p.inConstraints[w] = make([]use, 0, room[w])
 	}
-	for n, constraint := range p.program.Constraints {
+	for n, constraint := range p.Program.Constraints {
 		for _, term := range constraint.Linear {
 			w := p.made[term.Wire]
 			p.inConstraints[w] = append(p.inConstraints[w], use{int32(p.linear + n), term.Wire, term.Coefficient})
 		}
 	}
-	for t, term := range p.Model.terms {
-		for g := term.from; g < term.to; g++ {
-			w := p.made[p.sides[g]]
-			p.inGates[w] = append(p.inGates[w], use{int32(p.right + t), p.sides[g], int64(p.weightOf(p.uses[g]))})
+	for t, term := range p.Model.Terms {
+		for g := term.From; g < term.To; g++ {
+			w := p.made[p.Sides[g]]
+			p.inGates[w] = append(p.inGates[w], use{int32(p.right + t), p.Sides[g], int64(p.weightOf(p.uses[g]))})
 		}
 	}
 }
@@ -190,7 +190,7 @@ func (p *planner) addTerm(cell int, by int64) {
 }
 
 func (p *planner) addWord(w int) {
-	c, steps := p.program, &p.steps
+	c, steps := p.Program, &p.steps
 	*steps = wordSteps{steps.bits[:0], steps.gates[:0], steps.sums[:0]}
 	for b := range min(64, c.Bits-64*w) {
 		p.waiting = append(p.waiting, p.fresh())
@@ -230,7 +230,7 @@ func (p *planner) addWire(w int, d *circuit.Definition) int {
 		p.addTerm(cell, 1<<b)
 	}
 	if len(own) > 0 {
-		p.terms[len(own)-1].By = topWeight(d)
+		p.terms[len(own)-1].By = TopWeight(d)
 	}
 	for _, term := range d.Form {
 		p.addTerm(p.cellOf[term.Wire], term.Coefficient)
@@ -258,9 +258,9 @@ func (p *plan) run(passes []*pass) {
 	m.Reserve(p.cells)
 	for lane, pass := range passes {
 		m.Set(p.one, lane, []group.Scalar{*scalars.One()})
-		m.Set(p.alpha, lane, []group.Scalar{pass.weights.firstAlpha})
-		m.Set(p.byTerm, lane, pass.byTerm)
-		m.Set(p.link, lane, pass.weights.link)
+		m.Set(p.alpha, lane, []group.Scalar{pass.Weights.firstAlpha})
+		m.Set(p.byTerm, lane, pass.ByTerm)
+		m.Set(p.link, lane, pass.Weights.Link)
 		m.Set(p.factors, lane, pass.factors)
 	}
 	m.RunDots(p.powers)

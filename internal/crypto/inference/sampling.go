@@ -19,12 +19,12 @@ func (s Strides) Exact() bool { return s == Strides{1, 1} }
 // has this many at all its hospitals, at most 2^44. The front gets half of the
 // sample, or all of its records if they are fewer. It is never the sparser.
 func (s Schema) Strides(records, sample uint64) Strides {
-	stride := func(records, sample uint64) int { return int(min(max(ceil(records, max(sample, 1)), 1), MaxStride)) }
+	stride := func(records, sample uint64) int { return int(min(max(Ceil(records, max(sample, 1)), 1), MaxStride)) }
 	if s.FrontPPM == 0 || sample >= records {
 		return Strides{stride(records, sample), stride(records, sample)}
 	}
-	front := ceil(records*uint64(s.FrontPPM), million)
-	drawn := min(front, ceil(sample, 2))
+	front := Ceil(records*uint64(s.FrontPPM), Million)
+	drawn := min(front, Ceil(sample, 2))
 	return Strides{stride(front, drawn), max(stride(records-front, sample-drawn), stride(front, drawn))}
 }
 
@@ -50,7 +50,7 @@ func Bound(stride, seats, absent int, tries uint64) uint64 {
 	const ln2Millionths = 693_148 // rounded up
 	m := big.NewInt(int64(2*stride-1) * ln2Millionths)
 	m.Mul(m, big.NewInt(int64(log2Above(odds))))
-	divisor := big.NewInt(2 * million * logUnits)
+	divisor := big.NewInt(2 * Million * logUnits)
 	m.Add(m, divisor).Sub(m, big.NewInt(1))
 	return m.Div(m, divisor).Uint64()
 }
@@ -66,25 +66,25 @@ func log2Above(x *big.Int) int {
 	return logUnits*shift + top.Sub(top, one).BitLen()
 }
 
-// draw returns the sampled places, one from each stride of each zone of the first table. They depend on
+// Draw returns the sampled places, one from each stride of each zone of the first table. They depend on
 // nothing that a hospital can still change once it has seen the coin.
-func (l *layout) draw(coin [32]byte) []int32 {
+func (l *Layout) Draw(coin [32]byte) []int32 {
 	t := transcript.New("inference/sample")
 	t.Append("coin", coin[:])
 	places := make([]int32, 0, l.sampled)
-	for z, zone := range inTable(l.pagination, l.zones, 0) {
+	for z, zone := range InTable(l.Pagination, l.Zones, 0) {
 		stride := l.strides[z]
 		if stride == 1 {
-			for i := range zone.records {
-				places = append(places, int32(zone.first+i))
+			for i := range zone.Records {
+				places = append(places, int32(zone.First+i))
 			}
 			continue
 		}
-		random := t.Bytes("places", 16*ceil(zone.records, stride))
-		for first := 0; first < zone.records; first, random = first+stride, random[16:] {
+		random := t.Bytes("places", 16*Ceil(zone.Records, stride))
+		for first := 0; first < zone.Records; first, random = first+stride, random[16:] {
 			low, high := binary.LittleEndian.Uint64(random), binary.LittleEndian.Uint64(random[8:])
-			offset := bits.Rem64(high, low, uint64(min(stride, zone.records-first)))
-			places = append(places, int32(zone.first+first+int(offset)))
+			offset := bits.Rem64(high, low, uint64(min(stride, zone.Records-first)))
+			places = append(places, int32(zone.First+first+int(offset)))
 		}
 	}
 	return places

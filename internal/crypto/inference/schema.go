@@ -20,12 +20,12 @@ const (
 	// MaxCells bounds a table's rows times a model's outcomes in it.
 	MaxCells = 1 << 16
 	// MaxFrontPPM is half of the places, since the front gets half of the sample.
-	MaxFrontPPM = million / 2
+	MaxFrontPPM = Million / 2
 
 	// narrowFeatures is the most in a schema that is not Wide.
 	narrowFeatures = 1 << 12
 
-	million = 1_000_000
+	Million = 1_000_000
 	// packBits is the most bits that a scalar can always hold.
 	packBits = 252
 )
@@ -53,7 +53,7 @@ func (s Schema) limits() (features, pageSize int) {
 	if s.Wide {
 		return MaxFeatures, maxWidth
 	}
-	return narrowFeatures, maxPageSize
+	return narrowFeatures, MaxPageSize
 }
 
 // Validate says what is wrong with the schema, if anything.
@@ -77,16 +77,16 @@ func (s Schema) Validate() error {
 
 // Front returns how many places are in the front of a test set.
 func (s Schema) Front(records int) int {
-	return int(ceil(uint64(records)*uint64(s.FrontPPM), million))
+	return int(Ceil(uint64(records)*uint64(s.FrontPPM), Million))
 }
 
 // EnrolmentSize returns the exact length of an enrolment, in bytes.
 func (s Schema) EnrolmentSize(records int) (int, error) {
-	b, err := s.paginate(records)
+	b, err := s.Paginate(records)
 	if err != nil {
 		return 0, err
 	}
-	return b.enrolledPoints() * group.PointSize, nil
+	return b.EnrolledPoints() * group.PointSize, nil
 }
 
 func (s Schema) equal(t Schema) bool {
@@ -94,7 +94,7 @@ func (s Schema) equal(t Schema) bool {
 		s.Wide == t.Wide && s.LongPages == t.LongPages
 }
 
-func (s Schema) appendTo(t *transcript.Transcript) {
+func (s Schema) AppendTo(t *transcript.Transcript) {
 	var ranges []uint64
 	for _, r := range s.Features {
 		ranges = append(ranges, uint64(r.Min), uint64(r.Max))
@@ -110,13 +110,13 @@ func (s Schema) appendTo(t *transcript.Transcript) {
 
 // A pack is a scalar that holds the bits of several features of one record.
 // position is the pack that holds a feature, and the feature's lowest bit there.
-type position struct{ pack, bit int }
+type position struct{ Pack, Bit int }
 
 // positions fills the packs in turn. It also returns how many bits of each are used.
 func (s Schema) positions() (positions []position, used []int) {
 	used = []int{0}
 	for _, r := range s.Features {
-		width := bits.Len64(uint64(span(r)))
+		width := bits.Len64(uint64(Span(r)))
 		if used[len(used)-1]+width > packBits {
 			used = append(used, 0)
 		}
@@ -127,7 +127,7 @@ func (s Schema) positions() (positions []position, used []int) {
 	return positions, used
 }
 
-func span(r intmodel.Range) int64 { return int64(r.Max) - int64(r.Min) }
+func Span(r intmodel.Range) int64 { return int64(r.Max) - int64(r.Min) }
 
 // ascend reports whether the values rise strictly, from 0 or more to below limit.
 func ascend(values []int, limit int) bool {
@@ -151,5 +151,5 @@ func appendInts(t *transcript.Transcript, label string, values ...int) {
 
 func digestOf(t *transcript.Transcript) [32]byte { return [32]byte(t.Bytes("digest", 32)) }
 
-// ceil returns a/b, rounded up.
-func ceil[T int | int64 | uint64](a, b T) T { return a/b + min(a%b, 1) }
+// Ceil returns a/b, rounded up.
+func Ceil[T int | int64 | uint64](a, b T) T { return a/b + min(a%b, 1) }

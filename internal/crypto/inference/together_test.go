@@ -1,7 +1,6 @@
 package inference
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,9 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/intmodeltest"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
@@ -25,7 +22,11 @@ func needMachine(t testing.TB) {
 
 func modelOf(c *circuit.Circuit) *Model {
 	c.Outcomes = []circuit.Outcome{{Wire: circuit.Wire(len(c.Wires) / 2), Values: 2}}
-	return must(NewModel(Schema{Features: []intmodel.Range{{Max: 1000}}, Rows: []int{1}}, &circuit.Program{Circuit: c, Encoding: []byte{1}}, nil))
+	m, err := NewModel(Schema{Features: []intmodel.Range{{Max: 1000}}, Rows: []int{1}}, &circuit.Program{Circuit: c, Encoding: []byte{1}}, nil)
+	if err != nil {
+		panic(err)
+	}
+	return m
 }
 
 // drawCircuit returns one that no record need satisfy.
@@ -65,13 +66,13 @@ func drawCircuit(random *rand.Rand) *circuit.Circuit {
 
 func planAgrees(t *rapid.T) {
 	m := modelOf(drawCircuit(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))))
-	positions, _ := m.schema.positions()
+	positions, _ := m.Schema.positions()
 	var passes []*pass
 	var results [][4]group.Scalar
 	for range rapid.IntRange(1, scalars.MachineLanes).Draw(t, "proofs") {
-		known := &public{layout: &layout{model: m}, weights: m.weigh(group.RandomScalar(), scalars.Random(2), positions)}
-		p := &pass{function: &function{public: known, byTerm: scalars.Random(len(m.terms))}, factors: scalars.Random(m.words)}
-		for len(p.entries) < m.words {
+		known := &Public{Layout: &Layout{Model: m}, Weights: m.weigh(group.RandomScalar(), scalars.Random(2), positions)}
+		p := &pass{Function: &Function{Public: known, ByTerm: scalars.Random(len(m.Terms))}, factors: scalars.Random(m.Words)}
+		for len(p.entries) < m.Words {
 			p.entries = append(p.entries, slices.Repeat([][]group.Scalar{scalars.Random(64)}, 1+len(passes))...)
 		}
 		p.done = func(r passed) { results = append(results, [4]group.Scalar{*r.left, *r.right, *r.link, *r.one}) }
@@ -109,31 +110,8 @@ func TestACircuitThatWouldTakeTooMuchGetsNoPlan(t *testing.T) {
 	} {
 		c := circuit.New([]int64{1000})
 		change(c, c.Choice(mostCells))
-		if m := modelOf(c); m.plannedSize() == 0 || (m.plan() != nil) != (name == "") {
-			t.Errorf("with %q, it has the size %d and a plan: %v", name, m.plannedSize(), m.plan() != nil)
-		}
-	}
-}
-
-func TestABatchThatSharesAPlanRefusesOnlyItsLies(t *testing.T) {
-	needMachine(t)
-	program := must(compile.Model(intmodeltest.Forest(rand.New(rand.NewPCG(1, 2)), benchFeatures, 3, 40, 6)))
-	f := newFixture(t, scene{records: 3, features: benchFeatures, program: program})
-	if f.Model.plan() == nil {
-		t.Fatal("the forest has no plan")
-	}
-	// The last wire that has bits is a margin of the winner, and nothing but a constraint holds it.
-	breaks := cheats{"enrolment": func(f *forger) {
-		f.atPlace(1, func(w []group.Scalar, i int) {
-			bit := &w[f.entry(i, program.Bits-1)]
-			bit.Subtract(scalar(1), bit)
-		})
-	}}
-	items, lie := slices.Repeat([]Item{f.honest(t), f.honest(t)}, 6), forge(f, breaks, mistake{})
-	items[2], items[9], items[4].Proof = lie, lie, nil
-	for n, err := range VerifyBatch(items) {
-		if want := map[int]error{2: ErrOpening, 9: ErrOpening, 4: ErrLength}[n]; !errors.Is(err, want) {
-			t.Errorf("proof %d: got %v, want %v", n, err, want)
+		if m := modelOf(c); m.plannedSize() == 0 || (m.Plan() != nil) != (name == "") {
+			t.Errorf("with %q, it has the size %d and a plan: %v", name, m.plannedSize(), m.Plan() != nil)
 		}
 	}
 }

@@ -6,54 +6,54 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
-// challenges holds what prover and verifier both derive from the transcript.
-type challenges struct {
+// Challenges holds what prover and verifier both derive from the transcript.
+type Challenges struct {
 	statement  *Statement
-	layout     *layout
-	transcript *transcript.Transcript
+	Layout     *Layout
+	Transcript *transcript.Transcript
 
 	// From the first hash.
-	y     []group.Scalar // one for each column: forces bits
-	e     []group.Scalar // one for each slot: ties plaintexts to the bits
+	Y     []group.Scalar // one for each column: forces bits
+	E     []group.Scalar // one for each slot: ties plaintexts to the bits
 	gamma []group.Scalar // one for each constraint
 	// In a halved proof, y_c is the square of k_c = λ^(c+1). Its inverse is worked out with the u_i.
-	lambda *group.Scalar
-	overK  []group.Scalar
+	Lambda *group.Scalar
+	OverK  []group.Scalar
 
 	// From the second hash.
-	u     []group.Scalar // u_0 = 1 and u_i = 1/(x − i)
-	w     []group.Scalar // one for each ciphertext, then for each anchor
+	U     []group.Scalar // u_0 = 1 and u_i = 1/(x − i)
+	W     []group.Scalar // one for each ciphertext, then for each anchor
 	total group.Scalar   // x Σ γ_l T_l
 }
 
-// firstChallenges hashes the whole statement and the prover's first message.
-func firstChallenges(key *Key, s *Statement, l *layout, ciphertexts, commitments []byte) *challenges {
+// FirstChallenges hashes the whole statement and the prover's first message.
+func FirstChallenges(key *Key, s *Statement, l *Layout, ciphertexts, commitments []byte) *Challenges {
 	name := "row-proof"
-	if l.halved {
+	if l.Halved {
 		name = "row-proof/2"
 	}
 	t := transcript.New(name)
-	t.Append("key", key.encoded)
+	t.Append("key", key.Encoded)
 	t.Append("context", s.Context)
 	t.AppendUint64("bounds", s.Bounds...)
-	t.AppendUint64("layout", uint64(l.rows), uint64(l.columns))
+	t.AppendUint64("layout", uint64(l.Rows), uint64(l.Columns))
 	t.AppendUint64("constraints", s.constraintWords()...)
 	anchorBounds := make([]uint64, len(s.Anchors))
 	for j := range s.Anchors {
 		anchorBounds[j] = s.Anchors[j].Bound
 	}
 	t.AppendUint64("anchor-bounds", anchorBounds...)
-	t.Append("anchors", s.anchorBytes())
+	t.Append("anchors", s.AnchorBytes())
 	t.Append("ciphertexts", ciphertexts)
 	t.Append("commitments", commitments)
-	c := &challenges{statement: s, layout: l, transcript: t}
-	if l.halved {
-		c.lambda = t.Challenge("lambda")
-		c.y = c.byColumn(scalars.Product(c.lambda, c.lambda))
+	c := &Challenges{statement: s, Layout: l, Transcript: t}
+	if l.Halved {
+		c.Lambda = t.Challenge("lambda")
+		c.Y = c.ByColumn(scalars.Product(c.Lambda, c.Lambda))
 	} else {
-		c.y = t.Challenges128("y", l.columns)
+		c.Y = t.Challenges128("y", l.Columns)
 	}
-	c.e = t.Challenges128("e", len(l.slots))
+	c.E = t.Challenges128("e", len(l.Slots))
 	c.gamma = t.Challenges128("gamma", len(s.Constraints))
 	return c
 }
@@ -67,50 +67,50 @@ func (s *Statement) constraintWords() []uint64 {
 	for _, c := range s.Constraints {
 		words = append(words, uint64(c.Total), uint64(len(c.Terms)))
 		for _, term := range c.Terms {
-			words = append(words, uint64(s.position(term)), uint64(term.Coefficient))
+			words = append(words, uint64(s.Position(term)), uint64(term.Coefficient))
 		}
 	}
 	return words
 }
 
-// second hashes the prover's second message, and derives the weights.
-func (c *challenges) second(mask, q []byte) error {
-	c.transcript.Append("mask", mask)
-	c.transcript.Append("q", q)
-	return c.evaluateAt(c.transcript.Challenge("x"))
+// Second hashes the prover's second message, and derives the weights.
+func (c *Challenges) Second(mask, q []byte) error {
+	c.Transcript.Append("mask", mask)
+	c.Transcript.Append("q", q)
+	return c.EvaluateAt(c.Transcript.Challenge("x"))
 }
 
-var one = group.ScalarFromUint64(1)
+var One = group.ScalarFromUint64(1)
 
-func (c *challenges) evaluateAt(x *group.Scalar) error {
-	c.u = make([]group.Scalar, c.layout.rows+1)
-	c.u[0] = *one
+func (c *Challenges) EvaluateAt(x *group.Scalar) error {
+	c.U = make([]group.Scalar, c.Layout.Rows+1)
+	c.U[0] = *One
 	var zero group.Scalar
-	if c.layout.halved {
-		if c.lambda.Equal(&zero) == 1 {
+	if c.Layout.Halved {
+		if c.Lambda.Equal(&zero) == 1 {
 			return ErrChallenge
 		}
-		c.u[0] = *c.lambda // until it has been inverted with the others
+		c.U[0] = *c.Lambda // until it has been inverted with the others
 	}
-	for i, difference := 1, *x; i < len(c.u); i++ {
-		if difference.Subtract(&difference, one).Equal(&zero) == 1 {
+	for i, difference := 1, *x; i < len(c.U); i++ {
+		if difference.Subtract(&difference, One).Equal(&zero) == 1 {
 			return ErrChallenge
 		}
-		c.u[i] = difference
+		c.U[i] = difference
 	}
-	scalars.VarTimeInvert(c.u)
-	if c.layout.halved {
-		c.overK = c.byColumn(&c.u[0])
-		c.u[0] = *one
+	scalars.VarTimeInvert(c.U)
+	if c.Layout.Halved {
+		c.OverK = c.ByColumn(&c.U[0])
+		c.U[0] = *One
 	}
 
 	s := c.statement
-	c.w = make([]group.Scalar, len(s.Bounds)+len(s.Anchors))
+	c.W = make([]group.Scalar, len(s.Bounds)+len(s.Anchors))
 	// Most ciphertexts come in runs that go down a slot, row by row.
-	places := c.layout.places
+	places := c.Layout.Places
 	for from, to := 0, 1; from < len(places); to++ {
-		if at := places[from]; to == len(places) || places[to] != (place{at.row + to - from, at.slot}) {
-			scalars.AddScaled(c.w[from:to], &c.e[at.slot], c.u[at.row:])
+		if at := places[from]; to == len(places) || places[to] != (Place{at.Row + to - from, at.Slot}) {
+			scalars.AddScaled(c.W[from:to], &c.E[at.Slot], c.U[at.Row:])
 			from = to
 		}
 	}
@@ -118,23 +118,23 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 		xGamma := *scalars.Product(x, &c.gamma[l])
 		group.AddMultiple(&c.total, constraint.Total, &xGamma)
 		for _, term := range constraint.Terms {
-			group.AddMultiple(&c.w[s.position(term)], term.Coefficient, &xGamma)
+			group.AddMultiple(&c.W[s.Position(term)], term.Coefficient, &xGamma)
 		}
 	}
 	return nil
 }
 
-// val returns Σ_t e_t Σ_c d_c v[c], over each slot t and its columns c.
-func (c *challenges) val(v []group.Scalar) *group.Scalar {
+// Val returns Σ_t e_t Σ_c d_c v[c], over each slot t and its columns c.
+func (c *Challenges) Val(v []group.Scalar) *group.Scalar {
 	sum := new(group.Scalar)
-	for t, s := range c.layout.slots {
-		last := s.width - 1
+	for t, s := range c.Layout.Slots {
+		last := s.Width - 1
 		var value group.Scalar
 		for k := last - 1; k >= 0; k-- {
-			value.Add(value.Add(&value, &value), &v[s.first+k])
+			value.Add(value.Add(&value, &value), &v[s.First+k])
 		}
-		value.MultiplyAdd(group.ScalarFromUint64(s.weight(last)), &v[s.first+last], &value)
-		sum.MultiplyAdd(&c.e[t], &value, sum)
+		value.MultiplyAdd(group.ScalarFromUint64(s.Weight(last)), &v[s.First+last], &value)
+		sum.MultiplyAdd(&c.E[t], &value, sum)
 	}
 	return sum
 }

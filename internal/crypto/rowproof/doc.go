@@ -1,12 +1,11 @@
-// Package rowproof encrypts a vector of counts and proves, with one proof for
-// the whole vector, that each count is within its bound and that public linear
-// constraints hold. The result is a report: the ciphertexts, then the proof.
+// Package rowproof checks that each of a vector of encrypted counts is within its bound, and that public linear
+// constraints hold, by one proof for the whole vector. A report is the ciphertexts, then the proof.
 //
 // The proof arranges known parts in a way that has not been peer reviewed.
 // docs/reference/protocol.md gives the equations, in the symbols that this code uses, and
 // the arguments for soundness and hiding.
 //
-// A prover builds a Statement and calls Prove. A verifier builds the same
+// Package rowprover makes reports, and [Layout], [Challenges] and [Equations] are exported for it alone. A verifier builds the prover's
 // Statement and calls Verify, or VerifyBatch for many reports. The verifier must:
 //
 //  1. Take the key and every part of the statement from the ledger, never from

@@ -18,7 +18,3 @@ var (
 
 // ErrAlso is the verdict on a good report for which [Item.Also] is false.
 var ErrAlso = errors.New("the report's ciphertexts do not hold what another proof claims of them")
-
-// ErrWitness is Prove's answer when the statement is false for the counts. Its
-// text never depends on a count.
-var ErrWitness = errors.New("the witness does not fit the statement")

@@ -9,10 +9,10 @@ import (
 // Commitments use generators from hashing, and never the collective key, whose
 // logarithm t members know.
 var (
-	pointG     = group.Generator()
-	pointJ     = group.FixedPoint("row-proof/J")
-	pointH     = group.FixedPoint("row-proof/H")
-	generators = group.NewGenerators("row-proof/g")
-	tableJ     = sync.OnceValue(func() *group.Table { return group.NewTable(pointJ) })
-	tableH     = sync.OnceValue(func() *group.Table { return group.NewTable(pointH) })
+	PointG     = group.Generator()
+	PointJ     = group.FixedPoint("row-proof/J")
+	PointH     = group.FixedPoint("row-proof/H")
+	Generators = group.NewGenerators("row-proof/g")
+	TableJ     = sync.OnceValue(func() *group.Table { return group.NewTable(PointJ) })
+	TableH     = sync.OnceValue(func() *group.Table { return group.NewTable(PointH) })
 )

@@ -11,37 +11,30 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/halving"
 )
 
-// layout places the counts in rows. Every row has the same slots, and a slot
+// Layout places the counts in rows. Every row has the same slots, and a slot
 // takes one column for each bit of its bound.
-type layout struct {
-	rows, columns int
-	slots         []slot
-	places        []place // one for each ciphertext
-	halved        bool
+type Layout struct {
+	Rows, Columns int
+	Slots         []Slot
+	Places        []Place // one for each ciphertext
+	Halved        bool
 }
 
-type slot struct {
-	bound        uint64
-	first, width int // its columns
+type Slot struct {
+	Bound        uint64
+	First, Width int // its columns
 }
 
-// place is where a count sits. Rows are numbered from 1: row 0 is the mask.
-type place struct{ row, slot int }
+// Place is where a count sits. Rows are numbered from 1: row 0 is the mask.
+type Place struct{ Row, Slot int }
 
-// weight is d_c for the slot's k-th column. The last weight is cut down so that
+// Weight is d_c for the slot's k-th column. The last weight is cut down so that
 // the weights add up to the bound exactly.
-func (s slot) weight(k int) uint64 {
-	if k < s.width-1 {
+func (s Slot) Weight(k int) uint64 {
+	if k < s.Width-1 {
 		return 1 << k
 	}
-	return s.bound - 1<<k + 1
-}
-
-// digits returns the bits of a count within the bound, in constant time.
-func (s slot) digits(count uint64) uint64 {
-	last := s.width - 1
-	top := count >> last
-	return (count - -top&s.weight(last)) | top<<last
+	return s.Bound - 1<<k + 1
 }
 
 // class is the ciphertexts that share a bound, in the statement's order.
@@ -50,27 +43,27 @@ type class struct {
 	members []int
 }
 
-// newLayout gives the shortest proof. A row costs a point and a scalar, and a column costs a scalar.
-func newLayout(bounds []uint64) *layout { return layOut(bounds, 2) }
+// NewLayout gives the shortest proof. A row costs a point and a scalar, and a column costs a scalar.
+func NewLayout(bounds []uint64) *Layout { return layOut(bounds, 2) }
 
 // newHalvedLayout takes more columns, since they cost only the prover's time. Those that fill it up are in no slot.
-func newHalvedLayout(bounds []uint64) *layout {
+func newHalvedLayout(bounds []uint64) *Layout {
 	l := layOut(bounds, 8)
-	rounds, left := halving.Shape(l.columns)
-	l.columns, l.halved = left<<rounds, true
+	rounds, left := halving.Shape(l.Columns)
+	l.Columns, l.Halved = left<<rounds, true
 	return l
 }
 
-func layOut(bounds []uint64, rowCost int) *layout {
+func layOut(bounds []uint64, rowCost int) *Layout {
 	classes := classify(bounds)
-	l := &layout{rows: bestRows(classes, rowCost), places: make([]place, len(bounds))}
+	l := &Layout{Rows: bestRows(classes, rowCost), Places: make([]Place, len(bounds))}
 	for _, c := range classes {
-		for members := range slices.Chunk(c.members, l.rows) {
+		for members := range slices.Chunk(c.members, l.Rows) {
 			for k, j := range members {
-				l.places[j] = place{row: k + 1, slot: len(l.slots)}
+				l.Places[j] = Place{Row: k + 1, Slot: len(l.Slots)}
 			}
-			l.slots = append(l.slots, slot{c.bound, l.columns, bits.Len64(c.bound)})
-			l.columns += bits.Len64(c.bound)
+			l.Slots = append(l.Slots, Slot{c.bound, l.Columns, bits.Len64(c.bound)})
+			l.Columns += bits.Len64(c.bound)
 		}
 	}
 	return l
@@ -119,30 +112,30 @@ func bestRows(classes []class, rowCost int) int {
 
 // parts are the pieces of a report, in order.
 type parts struct {
-	ciphertexts []byte // A_j, B_j
-	commitments []byte // C_0..C_R
-	mask        []byte // A*, B*
-	q           []byte // q_0..q_R
-	response    []byte // f, or in a halved proof val(f), and then β, ρ
-	halves      []byte // the two points of each halving
-	left        []byte // the scalars that those leave
+	Ciphertexts []byte // A_j, B_j
+	Commitments []byte // C_0..C_R
+	Mask        []byte // A*, B*
+	Q           []byte // q_0..q_R
+	Response    []byte // f, or in a halved proof val(f), and then β, ρ
+	Halves      []byte // the two points of each halving
+	Left        []byte // the scalars that those leave
 }
 
 // tail returns how many values are in each of the last three parts.
-func (l *layout) tail() (response, halves, left int) {
-	if !l.halved {
-		return l.columns + 2, 0, 0
+func (l *Layout) tail() (response, halves, left int) {
+	if !l.Halved {
+		return l.Columns + 2, 0, 0
 	}
-	rounds, left := halving.Shape(l.columns)
+	rounds, left := halving.Shape(l.Columns)
 	return 3, 2 * rounds, left
 }
 
-func (l *layout) reportSize() int {
+func (l *Layout) reportSize() int {
 	response, halves, left := l.tail()
-	return (len(l.places)+1)*group.CiphertextSize + (l.rows+1+halves)*group.PointSize + (l.rows+1+response+left)*group.ScalarSize
+	return (len(l.Places)+1)*group.CiphertextSize + (l.Rows+1+halves)*group.PointSize + (l.Rows+1+response+left)*group.ScalarSize
 }
 
-func (l *layout) split(report []byte) (parts, error) {
+func (l *Layout) Split(report []byte) (parts, error) {
 	if len(report) != l.reportSize() {
 		return parts{}, fmt.Errorf("%w: %d bytes where the statement needs %d", ErrLength, len(report), l.reportSize())
 	}
@@ -152,12 +145,12 @@ func (l *layout) split(report []byte) (parts, error) {
 	}
 	response, halves, left := l.tail()
 	return parts{
-		ciphertexts: next(len(l.places) * group.CiphertextSize),
-		commitments: next((l.rows + 1) * group.PointSize),
-		mask:        next(group.CiphertextSize),
-		q:           next((l.rows + 1) * group.ScalarSize),
-		response:    next(response * group.ScalarSize),
-		halves:      next(halves * group.PointSize),
-		left:        next(left * group.ScalarSize),
+		Ciphertexts: next(len(l.Places) * group.CiphertextSize),
+		Commitments: next((l.Rows + 1) * group.PointSize),
+		Mask:        next(group.CiphertextSize),
+		Q:           next((l.Rows + 1) * group.ScalarSize),
+		Response:    next(response * group.ScalarSize),
+		Halves:      next(halves * group.PointSize),
+		Left:        next(left * group.ScalarSize),
 	}, nil
 }

@@ -1,69 +1,9 @@
 package rowproof
 
-import (
-	"crypto/subtle"
-
-	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
-)
+import "github.com/tallyboard/tallyboard/internal/crypto/group"
 
 // Opening is the secret inside one ciphertext.
 type Opening struct {
 	Count      uint64
 	Randomness group.Scalar
-}
-
-// DeriveOpenings returns the openings that a seed gives. The
-// randomness depends on the key, the context and every count, so a seed that is
-// used again shows only whether all of those were the same.
-func DeriveOpenings(key *Key, context []byte, counts []uint64, seed *[32]byte) []Opening {
-	t := transcript.New("row-proof/randomness")
-	t.Append("seed", seed[:])
-	t.Append("key", key.encoded)
-	t.Append("context", context)
-	t.AppendUint64("counts", counts...)
-	openings := make([]Opening, len(counts))
-	for j, r := range t.Challenges("r", len(counts)) {
-		openings[j] = Opening{counts[j], r}
-	}
-	return openings
-}
-
-// SeedApart returns the seed of the ciphertexts that a statement sets apart, if it splits its seed. It shows nothing of the others' randomness.
-func SeedApart(seed [32]byte) [32]byte {
-	t := transcript.New("row-proof/seed-apart")
-	t.Append("seed", seed[:])
-	return [32]byte(t.Bytes("apart", len(seed)))
-}
-
-// Openings returns those of a report on s.
-func (s *Statement) Openings(key *Key, counts []uint64, seed *[32]byte) []Opening {
-	openings := DeriveOpenings(key, s.Context, counts, seed)
-	if 0 < s.Apart && s.Apart <= len(counts) {
-		if s.SplitsSeed {
-			seed = new(SeedApart(*seed))
-		}
-		copy(openings, DeriveOpenings(key, s.Context, counts[:s.Apart], seed))
-	}
-	return openings
-}
-
-// Encrypts reports whether the ciphertexts of a report for s are exactly those
-// of the openings. It does not check the proof.
-func Encrypts(key *Key, s *Statement, report []byte, openings []Opening) bool {
-	l, err := s.layout()
-	if err != nil {
-		return false
-	}
-	parts, err := l.split(report)
-	return err == nil && subtle.ConstantTimeCompare(parts.ciphertexts, key.Encrypt(openings)) == 1
-}
-
-// Encrypt returns the encoded ciphertexts of the openings.
-func (k *Key) Encrypt(openings []Opening) []byte {
-	counts, randomness := make([]uint64, len(openings)), make([]group.Scalar, len(openings))
-	for j, opening := range openings {
-		counts[j], randomness[j] = opening.Count, opening.Randomness
-	}
-	return group.AppendCiphertexts(nil, group.Encrypt(k.table(), counts, randomness))
 }

@@ -57,17 +57,17 @@ type Anchor struct {
 // AnchorsOf returns the ciphertexts of a report, for use in later statements. It
 // does not check the proof: the report must already have passed for s.
 func (s *Statement) AnchorsOf(report []byte) ([]Anchor, error) {
-	l, err := s.layout()
+	l, err := s.Layout()
 	if err != nil {
 		return nil, err
 	}
-	parts, err := l.split(report)
+	parts, err := l.Split(report)
 	if err != nil {
 		return nil, err
 	}
 	anchors := make([]Anchor, len(s.Bounds))
 	for j := range anchors {
-		copy(anchors[j].Ciphertext[:], parts.ciphertexts[j*group.CiphertextSize:])
+		copy(anchors[j].Ciphertext[:], parts.Ciphertexts[j*group.CiphertextSize:])
 		anchors[j].Bound = s.Bounds[j]
 	}
 	return anchors, nil
@@ -75,21 +75,21 @@ func (s *Statement) AnchorsOf(report []byte) ([]Anchor, error) {
 
 // ReportSize returns the exact length of a report for s, in bytes.
 func (s *Statement) ReportSize() (int, error) {
-	l, err := s.layout()
+	l, err := s.Layout()
 	if err != nil {
 		return 0, err
 	}
 	return l.reportSize(), nil
 }
 
-func (s *Statement) layout() (*layout, error) {
+func (s *Statement) Layout() (*Layout, error) {
 	if err := s.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStatement, err)
 	}
 	if s.Halved {
 		return newHalvedLayout(s.Bounds), nil
 	}
-	return newLayout(s.Bounds), nil
+	return NewLayout(s.Bounds), nil
 }
 
 func (s *Statement) validate() error {
@@ -128,15 +128,15 @@ func (s *Statement) validate() error {
 	return nil
 }
 
-// position numbers the anchors after the report's own ciphertexts.
-func (s *Statement) position(term Term) int {
+// Position numbers the anchors after the report's own ciphertexts.
+func (s *Statement) Position(term Term) int {
 	if term.Anchor {
 		return len(s.Bounds) + term.Index
 	}
 	return term.Index
 }
 
-func (s *Statement) anchorBytes() []byte {
+func (s *Statement) AnchorBytes() []byte {
 	b := make([]byte, 0, len(s.Anchors)*group.CiphertextSize)
 	for j := range s.Anchors {
 		b = append(b, s.Anchors[j].Ciphertext[:]...)
@@ -146,9 +146,9 @@ func (s *Statement) anchorBytes() []byte {
 
 // Key is a public key made ready for proofs. Make one for each key and keep it.
 type Key struct {
-	point   group.Point
-	encoded []byte
-	table   func() *group.Table // built on first use: verifiers need none
+	Point   group.Point
+	Encoded []byte
+	Table   func() *group.Table // built on first use: verifiers need none
 }
 
 // NewKey prepares pk. It refuses the identity, under which nothing is hidden.
@@ -156,7 +156,7 @@ func NewKey(pk *group.Point) (*Key, error) {
 	if pk.IsIdentity() {
 		return nil, fmt.Errorf("%w: the key is the identity", ErrStatement)
 	}
-	k := &Key{point: *pk, encoded: pk.Bytes()}
-	k.table = sync.OnceValue(func() *group.Table { return group.NewTable(&k.point) })
+	k := &Key{Point: *pk, Encoded: pk.Bytes()}
+	k.Table = sync.OnceValue(func() *group.Table { return group.NewTable(&k.Point) })
 	return k, nil
 }

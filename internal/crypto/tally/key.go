@@ -125,6 +125,9 @@ func (k *Key) Collective() [group.PointSize]byte {
 	return [group.PointSize]byte(k.encoding[keyHeaderSize+4*len(k.members):])
 }
 
+// ProofKey returns the collective key, made ready for row proofs.
+func (k *Key) ProofKey() *rowproof.Key { return k.proofKey }
+
 // PublicShare returns a member's key share times G. It may be the identity: a
 // dealer who speaks last can make its own share 0, which harms nobody else.
 func (k *Key) PublicShare(member uint32) (*group.Point, error) {
@@ -158,7 +161,7 @@ func (s *KeyShare) Key() *Key { return s.key }
 // Member returns the ID of the member who holds s.
 func (s *KeyShare) Member() uint32 { return s.member }
 
-// Secret returns the share itself, for package coin. Multiplying it into a point
+// Secret returns the share itself, for the provers of shares. Multiplying it into a point
 // that another party chose would decrypt whatever that party likes.
 func (s *KeyShare) Secret() *group.Scalar { return new(group.Scalar).Set(s.secret) }
 

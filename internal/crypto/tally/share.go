@@ -3,6 +3,7 @@ package tally
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
@@ -17,44 +18,24 @@ import (
 // ShareSize returns the length of a share of a sum of that many counts.
 func ShareSize(counts int) int { return (counts+2)*group.PointSize + group.ScalarSize }
 
-// Share returns the member's decryption share of sum, with its proof. The same
-// sum always gives the same bytes, across restarts too.
-func (s *KeyShare) Share(sum *Sum) ([]byte, error) {
-	if sum == nil || sum.key == nil || !sum.key.Equal(s.key) {
-		return nil, fmt.Errorf("share: the sum was not made with member %d's key, of epoch %d", s.member, s.key.epoch)
-	}
-	if sum.quoted {
+// ToShare returns a copy of the A_j, if the holder may multiply its secret into them.
+func (s *Sum) ToShare(holder *KeyShare) ([]group.Point, error) {
+	switch {
+	case s == nil || s.key == nil || !s.key.Equal(holder.key):
+		return nil, fmt.Errorf("share: the sum was not made with member %d's key, of epoch %d", holder.member, holder.key.epoch)
+	case s.quoted:
 		return nil, errors.New("share: only a sum of checked reports may be shared")
-	}
-	if sum.noiseApart {
+	case s.noiseApart:
 		return nil, fmt.Errorf("share: %w", ErrNoiseMissing)
 	}
-	d := group.ScalarMultAll(s.secret, sum.a)
-	return s.prove(sum, group.AppendPoints(make([]byte, 0, ShareSize(len(d))), d)), nil
+	return slices.Clone(s.a), nil
 }
 
-// prove appends the proof to the encodings of the D_j.
-func (s *KeyShare) prove(sum *Sum, d []byte) []byte {
-	t, e := sum.startProof(s.member, d)
-	k := s.nonce(sum, d)
-	a := new(group.Point).VarTimeMultiScalarMult(e, sum.a)
-	commitments := group.AppendPoints(nil, []group.Point{*new(group.Point).ScalarBaseMult(k), *a.ScalarMult(k, a)})
-	z := k.MultiplyAdd(finishProof(t, commitments), s.secret, k)
-	return append(append(d, commitments...), z.Bytes()...)
-}
+// Digest returns the hash of all that a share of the sum depends on.
+func (s *Sum) Digest() [digestSize]byte { return s.digest }
 
-// nonce hashes the secret with all that the challenge depends on, as Ed25519
-// does, so that no nonce can meet two challenges.
-func (s *KeyShare) nonce(sum *Sum, d []byte) *group.Scalar {
-	t := transcript.New("share-nonce")
-	t.Append("secret", s.secret.Bytes())
-	t.Append("sum", sum.digest[:])
-	t.AppendUint64("member", uint64(s.member))
-	t.Append("D", d)
-	return t.Challenge("k")
-}
-
-func (s *Sum) startProof(member uint32, d []byte) (t *transcript.Transcript, e []group.Scalar) {
+// StartProof hashes a share's D_j, and returns the e_j.
+func (s *Sum) StartProof(member uint32, d []byte) (t *transcript.Transcript, e []group.Scalar) {
 	t = transcript.New("share")
 	t.Append("sum", s.digest[:])
 	t.AppendUint64("member", uint64(member))
@@ -62,7 +43,8 @@ func (s *Sum) startProof(member uint32, d []byte) (t *transcript.Transcript, e [
 	return t, t.Challenges128("e", len(s.a))
 }
 
-func finishProof(t *transcript.Transcript, commitments []byte) *group.Scalar {
+// FinishProof hashes R1 and R2, and returns the challenge.
+func FinishProof(t *transcript.Transcript, commitments []byte) *group.Scalar {
 	t.Append("R", commitments)
 	return t.Challenge("c")
 }
@@ -138,8 +120,8 @@ func (s *Sum) parseShare(sent SentShare) (*shareProof, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, e := s.startProof(sent.Member, sent.Bytes[:endOfD])
-	c := finishProof(t, sent.Bytes[endOfD:endOfPoints])
+	t, e := s.StartProof(sent.Member, sent.Bytes[:endOfD])
+	c := FinishProof(t, sent.Bytes[endOfD:endOfPoints])
 	return &shareProof{x: x, d: points[:n], r1: &points[n], r2: &points[n+1], e: e, c: c, z: z}, nil
 }
 

@@ -18,7 +18,7 @@ import (
 // ONNX returns the model with these weights. They are exact in the file, but it rounds otherwise
 // than training does, so a record on the very edge between two classes may fall on the other side.
 func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) []byte {
-	return write(plan, challenge, weights, 1)
+	return Divided(plan, challenge, weights, 1)
 }
 
 // Ordinary returns the file that a job would give if it ended with ordinary weights.
@@ -33,7 +33,8 @@ func Ordinary(plan *training.Plan, challenge *wire.ChallengeSpec) []byte {
 	return ONNX(plan, challenge, weights)
 }
 
-func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor float64) []byte {
+// Divided is [ONNX] with the last layer's scores divided by so much, around the threshold.
+func Divided(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor float64) []byte {
 	b := onnx.NewBuilder()
 	x := coded(b, input(b, challenge), plan)
 	floor := float32(-training.MaxActivation)

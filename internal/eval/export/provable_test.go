@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/export"
+	v1 "github.com/tallyboard/tallyboard/internal/eval/export/v1"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
@@ -58,7 +59,7 @@ func (j noisyJob) end(spec *wire.ChallengeSpec) (*training.Plan, []int64) {
 func (j noisyJob) canBeProved(t *testing.T) float64 {
 	spec := onDefaultScales(j.features, j.classes)
 	plan, weights := j.end(spec)
-	file, divisor := export.OfVersion1(plan, spec, weights)
+	file, divisor := v1.ONNX(plan, spec, weights)
 	if err := errors.Join(convert(spec, file), convert(spec, export.ONNX(plan, spec, weights))); err != nil {
 		t.Errorf("%+v: %v", j, err)
 	}
@@ -84,7 +85,7 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 	const records, features = 500, 64
 	spec, random := onDefaultScales(features, 10), rand.New(rand.NewPCG(3, 4))
 	plan, weights := noisyJob{"network", 16, features, 10, 23}.end(spec)
-	file, divisor := export.OfVersion1(plan, spec, weights)
+	file, divisor := v1.ONNX(plan, spec, weights)
 	if divisor != 16 {
 		t.Errorf("its logits are divided by %v", divisor)
 	}
@@ -102,11 +103,11 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 		}
 	}
 	spec.MaxModelBytes, spec.MaxModelCost = 1, 1
-	if before, _ := export.OfVersion1(plan, spec, weights); !bytes.Equal(before, file) {
+	if before, _ := v1.ONNX(plan, spec, weights); !bytes.Equal(before, file) {
 		t.Error("the file depends on limits that an amendment can raise")
 	}
 	spec.Scales = nil
-	if _, divisor := export.OfVersion1(plan, spec, weights); divisor != 1 {
+	if _, divisor := v1.ONNX(plan, spec, weights); divisor != 1 {
 		t.Errorf("where nothing is proved, its logits are divided by %v", divisor)
 	}
 }
@@ -127,7 +128,7 @@ func TestDividedLogitsKeepEveryClassAtTheOrganisersThreshold(t *testing.T) {
 		table := must(sandbox.NewFeatures(values, features))
 		defer table.Close()
 		classes := func() (above []bool, divisor float64) {
-			file, divisor := export.OfVersion1(plan, spec, weights)
+			file, divisor := v1.ONNX(plan, spec, weights)
 			predictions := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
 			for i := range records {
 				above = append(above, predictions.At(i).Risk > threshold)
@@ -212,12 +213,12 @@ func TestMultipliedLogitsKeepEveryClass(t *testing.T) {
 	for _, j := range []noisyJob{{"softmax", 0, features, 10, 0.0001}, {"network", 16, features, 10, 0.01}} {
 		spec := onTightScales(features, j.classes)
 		plan, weights := j.end(spec)
-		file, divisor := export.OfVersion1(plan, spec, weights)
+		file, divisor := v1.ONNX(plan, spec, weights)
 		if divisor >= 1 {
 			t.Errorf("%+v: its logits are divided by %v", j, divisor)
 		}
 		spec.Scales = nil
-		learnt, _ := export.OfVersion1(plan, spec, weights)
+		learnt, _ := v1.ONNX(plan, spec, weights)
 		got := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
 		want := must(pool.Run(t.Context(), must(model.Admit(learnt, model.TaskOf(spec))), table, 1))
 		for i := range records {
@@ -236,7 +237,7 @@ func TestMultipliedLogitsTakeNoRiskNearZeroOrOne(t *testing.T) {
 	for scale, weights := range map[float32][]int64{3e4: {579, -117, 321, -134303}, 1e5: {-37, 373, -67, 3211}} {
 		spec := onTightScales(3, 2)
 		plan := must((&jobfile.File{Model: "logistic", ExactSums: true, Scaling: map[string][2]float32{"*": {15, scale}}}).Plan(spec))
-		file, divisor := export.OfVersion1(plan, spec, weights)
+		file, divisor := v1.ONNX(plan, spec, weights)
 		if risk := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1)).At(0).Risk; risk < 0.1 || risk > 0.9 {
 			t.Errorf("%v: with a factor of %v, the risk is %v", weights, 1/divisor, risk)
 		}

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -43,7 +43,7 @@ func ConvertPair(spec *wire.ChallengeSpec, first, second []byte) (models [2]*Mod
 func Pair(spec *wire.ChallengeSpec, models [2]*Model, bins [2]*wire.Bins) (_ *Entry, err error) {
 	entry := &Entry{File: pairfile.Join(models[0].File, models[1].File), Bins: cmp.Or(proto.CloneOf(bins[0]), new(wire.Bins))}
 	entry.Bins.Pair, entry.Bins.Second = true, bins[1]
-	entry.Admission, err = proving.Admit(spec, entry.File, entry.Bins)
+	entry.Verdict, err = admission.Admit(spec, entry.File, entry.Bins)
 	if err != nil {
 		return nil, fmt.Errorf("the two models run as one, which must keep to the challenge's limits: %w", err)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -69,7 +69,7 @@ func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 		err = m.adopt(integer)
 	}
 	if err != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
-		return nil, proving.Unprovable(spec, err)
+		return nil, admission.Unprovable(spec, err)
 	}
 	m.Why = err
 	return m, nil
@@ -89,7 +89,7 @@ func (m *Model) adopt(integer *stepmodel.Model) error {
 		return bins
 	})
 	file := integer.Bytes()
-	admission, err := proving.Admit(m.Spec, file, costliest)
+	admission, err := admission.Admit(m.Spec, file, costliest)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (m *Model) adopt(integer *stepmodel.Model) error {
 type Entry struct {
 	File []byte
 	Bins *wire.Bins
-	*proving.Admission
+	*admission.Verdict
 }
 
 // InBins is [Convert], [Model.Complete] and then [proving.Admit]. Nil bins are taken to be waived.
@@ -114,7 +114,7 @@ func InBins(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Entry, err
 	if err != nil {
 		return nil, err
 	}
-	admission, err := proving.Admit(spec, m.File, bins)
+	admission, err := admission.Admit(spec, m.File, bins)
 	if err != nil {
 		return nil, err
 	}

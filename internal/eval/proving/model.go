@@ -25,29 +25,29 @@ type Model struct {
 	// Due is what members vouch for.
 	Due *wire.ProofDue
 
-	counted    *intmodel.Model // what hospitals run
+	Counted    *intmodel.Model // what hospitals run
 	operations int             // of that, for each record
 	// These are what one record takes a prover, in operations, and what it takes an evaluator.
-	assigning func() int
-	running   func() time.Duration
-	bytes     int
-	layout    counts.Layout
-	program   *circuit.Program
-	circuit   *inference.Model
-	counts    int // how many of a report's ciphertexts, from the first, the proof covers
+	Assigning    func() int
+	Running      func() time.Duration
+	bytes        int
+	Layout       counts.Layout
+	Program      *circuit.Program
+	Circuit      *inference.Model
+	ProvedCounts int // how many of a report's ciphertexts, from the first, the proof covers
 }
 
 // IsPair reports whether it is two models that are compared.
-func (m *Model) IsPair() bool { return m.layout.IsPair() }
+func (m *Model) IsPair() bool { return m.Layout.IsPair() }
 
 // Bytes estimates the memory that the model takes.
 func (m *Model) Bytes() int { return m.bytes }
 
 // VerifierBytes is that once it has checked a batch of proofs.
-func (m *Model) VerifierBytes() int { return m.Bytes() + m.circuit.VerifierBytes() }
+func (m *Model) VerifierBytes() int { return m.Bytes() + m.Circuit.VerifierBytes() }
 
 // ProverBytes estimates the memory that a hospital takes to prove it, with the model's own.
-func (m *Model) ProverBytes() int { return m.Bytes() + 256*m.program.Bits }
+func (m *Model) ProverBytes() int { return m.Bytes() + 256*m.Program.Bits }
 
 // mostProverBytes is just above what the largest circuit of version 1 takes.
 const mostProverBytes = 1280 << 20
@@ -73,12 +73,12 @@ func CheckFile(t *wire.Tally, file []byte) error {
 
 // ModelOf returns the model of a tally on which a proof is due, given the submitted file.
 func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
-	return modelOf(anySize, spec, t, file)
+	return modelOf(AnySize, spec, t, file)
 }
 
-// SmallModelOf is to [ModelOf] what [AdmitSmall] is to [Admit].
+// SmallModelOf is [ModelOf] within the [Small] limits.
 func SmallModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
-	return modelOf(small, spec, t, file)
+	return modelOf(Small, spec, t, file)
 }
 
 // MediumModelOf is [SmallModelOf] within a quarter of the limits.
@@ -90,7 +90,7 @@ func MediumModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model
 // and its reports and receipts would otherwise be refused for good.
 const costLeeway = 2
 
-func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
+func modelOf(within Limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
 	if err := version.IntegerModels.Check(t.Proof.GetVersion()); err != nil {
 		return nil, err
 	}
@@ -112,38 +112,38 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 	}
 	// The digest alone is compared. The cost is an estimate, which a later program may make otherwise.
 	if err != nil || !bytes.Equal(m.Due.IntegerModel, t.Proof.GetIntegerModel()) {
-		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), within.verdict(err))
+		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), within.Verdict(err))
 	}
 	return m, nil
 }
 
 // compiled returns a step model with its circuit. Its Due lacks the version and the digest.
 func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped ...*stepmodel.Model) (_ *Model, err error) {
-	m, counts := &Model{Model: stepped[0], counted: stepmodel.Counted(layout.Tables, stepped...), layout: layout}, countsOf(layout)
-	m.counts = len(counts)
-	m.program, err = program(m.counted)
+	m, counts := &Model{Model: stepped[0], Counted: stepmodel.Counted(layout.Tables, stepped...), Layout: layout}, CountsOf(layout)
+	m.ProvedCounts = len(counts)
+	m.Program, err = program(m.Counted)
 	if err != nil {
 		return nil, err
 	}
-	m.circuit, err = newCircuit(ledger.Schema(spec), m.program, counts)
+	m.Circuit, err = newCircuit(ledger.Schema(spec), m.Program, counts)
 	if err != nil {
 		return nil, err
 	}
-	inFilters := m.program.FilterTerms()
-	m.bytes = 52*(m.program.Terms()-inFilters) + 20*inFilters + 100*len(m.program.Wires)
-	if m.program.Filters != nil {
-		m.bytes += m.counted.InputBytes() // which its circuit's terms do not account for
+	inFilters := m.Program.FilterTerms()
+	m.bytes = 52*(m.Program.Terms()-inFilters) + 20*inFilters + 100*len(m.Program.Wires)
+	if m.Program.Filters != nil {
+		m.bytes += m.Counted.InputBytes() // which its circuit's terms do not account for
 	}
 	if m.ProverBytes() > mostProverBytes {
 		return nil, fmt.Errorf("its proof would take a hospital %d MiB of memory, and the limit is %d: %w", m.ProverBytes()>>20, mostProverBytes>>20, compile.ErrTooLarge)
 	}
-	m.operations, m.running = m.counted.Operations(), sync.OnceValue(m.counted.Time)
-	m.assigning = sync.OnceValue(func() int { return m.operations - m.counted.SummedTogether()/8*7 })
-	most := m.mostRecords()
+	m.operations, m.Running = m.Counted.Operations(), sync.OnceValue(m.Counted.Time)
+	m.Assigning = sync.OnceValue(func() int { return m.operations - m.Counted.SummedTogether()/8*7 })
+	most := m.MostRecords()
 	if most == 0 {
 		return nil, errors.New("its proof would not fit in a report")
 	}
-	m.Due = &wire.ProofDue{Cost: uint32(min(m.costPerRecord(most), math.MaxUint32)), MostRecords: uint32(most)}
+	m.Due = &wire.ProofDue{Cost: uint32(min(m.CostPerRecord(most), math.MaxUint32)), MostRecords: uint32(most)}
 	return m, nil
 }
 
@@ -151,5 +151,5 @@ func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircui
 // number that stands for its bin. The features must be on their scales.
 func (m *Model) Predictor(features []int32) func(i int) (class int, risk float32) {
 	tables, outcomes := len(m.Integer.Heads), m.Outcomes(features)
-	return func(i int) (int, float32) { return m.layout.Prediction(i%tables, int(outcomes[i])) }
+	return func(i int) (int, float32) { return m.Layout.Prediction(i%tables, int(outcomes[i])) }
 }

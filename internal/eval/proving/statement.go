@@ -9,19 +9,19 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 )
 
-// subjectOf returns all that is fixed before the coin.
-func subjectOf(form *ledger.Form, m *Model, features *inference.Enrolment) inference.Subject {
-	return inference.Subject{Context: form.Context(), Enrolment: features, Model: m.circuit, Strides: ledger.Strides(form.Tally.Sampling)}
+// SubjectOf returns all that is fixed before the coin.
+func SubjectOf(form *ledger.Form, m *Model, features *inference.Enrolment) inference.Subject {
+	return inference.Subject{Context: form.Context(), Enrolment: features, Model: m.Circuit, Strides: ledger.Strides(form.Tally.Sampling)}
 }
 
-// statementOf says that a report's first ciphertexts hold m's counts on the committed records. It lacks the coin.
+// StatementOf says that a report's first ciphertexts hold m's counts on the committed records. It lacks the coin.
 // proved is the report's ciphertexts and row proof. That proof ties the others, which are lanes and noise.
-func statementOf(form *ledger.Form, m *Model, subject inference.Subject, proved []byte) *inference.Statement {
-	return &inference.Statement{Subject: subject, Key: form.Key.Collective(), Ciphertexts: proved[:min(len(proved), m.counts*group.CiphertextSize)]}
+func StatementOf(form *ledger.Form, m *Model, subject inference.Subject, proved []byte) *inference.Statement {
+	return &inference.Statement{Subject: subject, Key: form.Key.Collective(), Ciphertexts: proved[:min(len(proved), m.ProvedCounts*group.CiphertextSize)]}
 }
 
-// countsOf says which records each count of a report's matrices and histograms is the number of.
-func countsOf(layout counts.Layout) []inference.Count {
+// CountsOf says which records each count of a report's matrices and histograms is the number of.
+func CountsOf(layout counts.Layout) []inference.Count {
 	counts := make([]inference.Count, layout.Decrypted())
 	layout.EachPlace(func(table, kind, outcome, place int) {
 		counts[place].Table = table

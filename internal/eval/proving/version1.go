@@ -15,7 +15,7 @@ import (
 )
 
 // ofVersion1 converts and compiles an ONNX file that was submitted under version 1.
-func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wire.Bins) (*Model, error) {
+func ofVersion1(within Limits, spec *wire.ChallengeSpec, file []byte, given *wire.Bins) (*Model, error) {
 	layout, err := ledger.LayoutWith(spec, given)
 	if err != nil {
 		return nil, err
@@ -28,15 +28,15 @@ func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	converted, err := v1.ConvertWithin(within.of(v1.MaxWork), admitted, spec.Scales, bins...)
+	converted, err := v1.ConvertWithin(within.Of(v1.MaxWork), admitted, spec.Scales, bins...)
 	if err != nil {
 		return nil, err
 	}
-	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.Version1(within.of(usualBits), m) }
+	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.Version1(within.Of(usualBits), m) }
 	m, err := compiled(program, inference.NewVersion1Model, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
 	if err != nil {
 		return nil, err
 	}
-	m.Due.Version, m.Due.IntegerModel = 1, wire.Digest("integer model", file, m.program.Encoding)
+	m.Due.Version, m.Due.IntegerModel = 1, wire.Digest("integer model", file, m.Program.Encoding)
 	return m, nil
 }

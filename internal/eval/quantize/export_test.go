@@ -5,19 +5,19 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
-
 	onnxruntime "github.com/yalue/onnxruntime_go"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel/steponnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -131,7 +131,7 @@ func inBins(admitted *model.Model, scales []*wire.Scale, bins ...*binning.Bins) 
 	return &Model{must(m.In(make([]target.Table, len(bins)), bins)), admitted.Shape, scales, bins}, nil
 }
 
-func (m *Model) ONNX() []byte { return m.Model.ONNX(m.shape, m.scales) }
+func (m *Model) ONNX() []byte { return steponnx.Export(m.Model, m.shape, m.scales) }
 
 // Risks returns those of the first head, before its bins.
 func (m *Model) Risks(features []int32) (risks []float32) {

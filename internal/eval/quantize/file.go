@@ -47,6 +47,12 @@ func Submitted(spec *wire.ChallengeSpec, hash, file []byte) []byte {
 	return file
 }
 
+// Finder returns [Submitted] for one file, which may be nil, in the form that a receipt's verifier takes.
+// That holds the result to the submission's hash, so it need not trust this package.
+func Finder(file []byte) func(spec *wire.ChallengeSpec, hash []byte) []byte {
+	return func(spec *wire.ChallengeSpec, hash []byte) []byte { return Submitted(spec, hash, file) }
+}
+
 // IntegerFiles returns the file of an ONNX file's integer model, and the same as version 2 wrote it, with no terms in its salt.
 // It is nil if there is no integer model.
 func IntegerFiles(spec *wire.ChallengeSpec, file []byte) [][]byte {

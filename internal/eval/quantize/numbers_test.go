@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel/steponnx"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -26,7 +27,7 @@ func TestTheErrorsThatAreCountedAreThoseOfTheExportedFile(t *testing.T) {
 			}
 			cut := &binning.Bins{Cuts: []int64{0}, Risks: []float32{0, 1}}
 			m = must(m.In(tables, []*binning.Bins{cut, cut}))
-			own, exported := run(t, admitted.Runnable(), features, 2)[0], run(t, m.ONNX([]int{2}, scales), features, 2)[0]
+			own, exported := run(t, admitted.Runnable(), features, 2)[0], run(t, steponnx.Export(m, []int{2}, scales), features, 2)[0]
 			evaluator, outcomes := stepmodel.Counted(target.Counted([]*wire.Target{label, number}), m).Evaluator(), make([]uint16, 3)
 			for i, record := range slices.Collect(slices.Chunk(integersOf(t, scales, features), 2)) {
 				want, got := scale.Clip(s, float32(own[2*i+1])), scale.Clip(s, float32(exported[2*i+1]))

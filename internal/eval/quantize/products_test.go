@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel/steponnx"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -88,7 +89,7 @@ func TestAWideModelIsExportedWithItsFilters(t *testing.T) {
 	random, scales := rand.New(rand.NewPCG(1, 2)), slices.Repeat([]*wire.Scale{{Low: -3, High: 9}}, 3000)
 	drawn := intmodeltest.Convolutions(random, scale.Ranges(scales), 64, intmodel.ReLU, intmodel.Linear)
 	m := must(stepmodel.Parse(must(stepmodel.New(drawn, []stepmodel.Link{{Step: 1, Per: 1}})).Bytes(), intmodel.MaxSize))
-	exported := m.ONNX([]int{len(scales)}, scales)
+	exported := steponnx.Export(m, []int{len(scales)}, scales)
 	if !m.Integer.IsWide() || len(exported) > 6*m.Integer.Operations() {
 		t.Errorf("%d weights take %d bytes", m.Integer.Operations(), len(exported))
 	}

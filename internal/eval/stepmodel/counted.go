@@ -159,7 +159,7 @@ func (b *builder) lossInGap(t target.Table, g *graft) int32 {
 
 // firstOf returns the place of the first table of a table's target.
 func (g *graft) firstOf(t target.Table) int {
-	return slices.IndexFunc(g.tables, func(other target.Table) bool { return other.Of == t.Of })
+	return slices.IndexFunc(g.Tables, func(other target.Table) bool { return other.Of == t.Of })
 }
 
 // miss returns a number's prediction less its truth.

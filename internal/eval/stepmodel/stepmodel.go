@@ -2,7 +2,7 @@
 //
 // A file holds the model without bins, so that one file can be submitted in several. [Parse] reads one from anyone,
 // [Model.Fits] checks it against a challenge, and [Model.In] gives it a submission's cuts. The result is the step model:
-// it is what is proved, scored and ranked, and [Model.ONNX] exports it. docs/reference/protocol.md has the format.
+// it is what is proved, scored and ranked, and package steponnx exports it. docs/reference/protocol.md has the format.
 package stepmodel
 
 import (
@@ -31,9 +31,9 @@ type Model struct {
 	Salt [wire.HashSize]byte
 
 	reach  []intmodel.Interval // of each head's first score
-	tables []target.Table      // once it is in bins
+	Tables []target.Table      // once it is in bins
 	bins   []*binning.Bins     // of those
-	steps  [][]float32         // by head, the value of each bin, if the figures are of those
+	Steps  [][]float32         // by head, the value of each bin, if the figures are of those
 }
 
 // New checks a model that is not in bins.
@@ -134,7 +134,7 @@ func (m *Model) Fits(scales []*wire.Scale, tables []target.Table) error {
 func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) {
 	integer, stepped := *m.Integer, *m
 	integer.Heads = slices.Clone(integer.Heads)
-	stepped.Integer, stepped.tables, stepped.steps = &integer, tables, make([][]float32, len(integer.Heads))
+	stepped.Integer, stepped.Tables, stepped.Steps = &integer, tables, make([][]float32, len(integer.Heads))
 	stepped.bins = bins
 	for i, b := range bins[:len(integer.Heads)] {
 		if b == nil {
@@ -146,7 +146,7 @@ func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) 
 		integer.Heads[i].Cuts, integer.Heads[i].Negative = b.Cuts, b.Negative
 		if !b.Unfitted && tables[i].GetErrorScale() == nil {
 			for _, value := range b.Risks {
-				stepped.steps[i] = append(stepped.steps[i], target.Predicted(tables[i].Target, value))
+				stepped.Steps[i] = append(stepped.Steps[i], target.Predicted(tables[i].Target, value))
 			}
 		}
 	}
@@ -156,7 +156,7 @@ func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) 
 // OfVersion1 returns a model that version 1 converted, with its cuts in it. Its figures were not those of its bins' values,
 // so it is exported without those. It is only for running and for export.
 func OfVersion1(integer *intmodel.Model, links []Link, tables []target.Table) *Model {
-	return &Model{Integer: integer, Links: links, tables: tables}
+	return &Model{Integer: integer, Links: links, Tables: tables}
 }
 
 // Scores returns, for each head, its first score of each record. The features must be on their scales.

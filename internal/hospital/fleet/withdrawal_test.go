@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -243,7 +244,7 @@ func TestEveryKindOfScoreLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 							t.Errorf("report %d counts %v, and should count %v", i, got, want)
 						}
 						sent.Row.Statement.SplitsSeed = kept.SplitsSeed
-						if !form.Key.Encrypts(sent.Row.Statement, sent.Row.Bytes, kept.Counts, [32]byte(kept.Seed)) {
+						if !tallyprover.Encrypts(form.Key, sent.Row.Statement, sent.Row.Bytes, kept.Counts, [32]byte(kept.Seed)) {
 							t.Errorf("the audit log would not open report %d", i)
 						}
 						if strings.HasPrefix(name, "proved") {
@@ -309,10 +310,10 @@ func TestAWorkersSeedOpensOnlyWhatItsProofCovers(t *testing.T) {
 	lt.Must(0, loan.Deliver(t.Context(), &worker.Draft{Results: lt.Must(prover.Count(t.Context(), c.job.Set, form, entry.File))}))
 
 	report, statement := c.reports[0], lt.Must(form.Statement())
-	if proved, _ := form.Key.EncryptApart(statement.Context, report.Kept.Counts[:statement.Apart], lent); !bytes.HasPrefix(report.Encrypted, proved) {
+	if proved, _ := tallyprover.EncryptApart(form.Key, statement.Context, report.Kept.Counts[:statement.Apart], lent); !bytes.HasPrefix(report.Encrypted, proved) {
 		t.Error("it cannot make the ciphertexts that it must prove")
 	}
-	if all, _ := form.Key.EncryptApart(statement.Context, report.Kept.Counts, lent); bytes.Contains(report.Encrypted, all[len(all)-64:]) {
+	if all, _ := tallyprover.EncryptApart(form.Key, statement.Context, report.Kept.Counts, lent); bytes.Contains(report.Encrypted, all[len(all)-64:]) {
 		t.Error("it can confirm a guess at the noise and the withdrawals")
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -131,7 +132,7 @@ func (f *Proof) ask(ctx context.Context, request *ww.Message, follows []byte, co
 }
 
 // Work is [proving.Model.Work], with a form's strides.
-func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work proving.Work, err error) {
+func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work modelprover.Work, err error) {
 	encoded := f.work
 	if form.Tally.Sampling != f.sampling {
 		_, encoded, err = f.ask(ctx, &ww.Message{Is: &ww.Message_Estimate{Estimate: ww.FormOf(form)}}, nil, 1, toAdmitSmall)

@@ -14,9 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
@@ -114,7 +115,7 @@ type conversation struct {
 	model   *proving.Model
 	isLarge bool
 	form    ledger.Form // which the results point to
-	results *proving.Results
+	results *modelprover.Results
 }
 
 type request struct {
@@ -224,7 +225,7 @@ func (c *conversation) admit(a *ww.Admit, file []byte) (err error) {
 }
 
 func (c *conversation) estimate(t *wire.Tally) (*ww.Message, [][]byte, error) {
-	work, err := c.model.Work(c.set.Records.Len(), t.Sampling)
+	work, err := modelprover.WorkOf(c.model, c.set.Records.Len(), t.Sampling)
 	encoded, _ := json.Marshal(work) // it has only numbers
 	return &ww.Message{Is: &ww.Message_ProverBytes{ProverBytes: uint64(c.model.ProverBytes())}}, [][]byte{encoded}, err
 }
@@ -246,7 +247,7 @@ func (c *conversation) prove(ctx context.Context, p *ww.Prove) (_ []byte, err er
 	if err != nil {
 		return nil, err
 	}
-	return c.results.ProveIn(func(_ inference.Stage, work func(context.Context, int) error) error {
+	return c.results.ProveIn(func(_ inferenceprover.Stage, work func(context.Context, int) error) error {
 		if err := c.conn.Send(ww.Done(), nil); err != nil {
 			return err
 		}
@@ -259,9 +260,9 @@ func (c *conversation) prove(ctx context.Context, p *ww.Prove) (_ []byte, err er
 }
 
 func (s *server) rehearse(ctx context.Context) (_ *ww.Speed, err error) {
-	rehearsal, isKept := s.rehearsals.Get().(*proving.Rehearsal)
+	rehearsal, isKept := s.rehearsals.Get().(*modelprover.Rehearsal)
 	if !isKept {
-		rehearsal, err = proving.NewRehearsal(ctx)
+		rehearsal, err = modelprover.NewRehearsal(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/workerwire"
@@ -54,7 +54,7 @@ func arrayOf[T any](values *[]T) array {
 }
 
 // arrays lists all that a run or a proof reads, but the features' file.
-func (s *Set) arrays(p *inference.Parts) []array {
+func (s *Set) arrays(p *inferenceprover.Parts) []array {
 	all := []array{arrayOf(&s.kinds), arrayOf(&s.Records.Truths),
 		arrayOf(&p.Seed), arrayOf(&p.Enrolment), arrayOf(&p.Blinders), arrayOf(&p.Features), arrayOf(&p.RecordAt), arrayOf(&p.Rows)}
 	for i := range p.Packed {
@@ -72,7 +72,7 @@ func (s *Set) Copy() (*Copy, error) {
 		return s.copied.made, nil
 	}
 	defer s.Read()()
-	c, parts := &Copy{Set: &workerwire.Set{Id: rand.Text(), Panel: s.panel, Spec: s.Spec, Records: uint64(s.Records.Len())}}, inference.Parts{}
+	c, parts := &Copy{Set: &workerwire.Set{Id: rand.Text(), Panel: s.panel, Spec: s.Spec, Records: uint64(s.Records.Len())}}, inferenceprover.Parts{}
 	if s.Integers != nil {
 		parts = s.Integers.Parts()
 		c.IsProvable, c.Packs = true, uint32(len(parts.Packed))
@@ -171,7 +171,7 @@ func (c *Copy) OpenToProve() (*Set, error) {
 			s.columns = append(s.columns, &tableFile{file: file, mapping: mapping})
 		}
 	}
-	parts := inference.Parts{Packed: make([][]scalars.Limbs, c.Packs)}
+	parts := inferenceprover.Parts{Packed: make([][]scalars.Limbs, c.Packs)}
 	arrays := s.arrays(&parts)
 	if len(arrays) != len(c.Arrays) {
 		return nil, errBadCopy
@@ -196,7 +196,7 @@ func (c *Copy) OpenToProve() (*Set, error) {
 	if !c.IsProvable {
 		return s, nil
 	}
-	integers, err := proving.Reopen(c.Spec, parts, s.kinds)
+	integers, err := modelprover.Reopen(c.Spec, parts, s.kinds)
 	if err != nil {
 		return nil, err
 	}

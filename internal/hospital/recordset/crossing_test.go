@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
@@ -26,8 +26,8 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 	}, "Features", "featureCommitments", "featuresHash", "Commitment", "Subgroups", "classCounts", "secrets", "statement", "idColumn", "rival", "looseIDs", "compared", "copied", "checksums",
 		"Records.Schema.Scratch", "Records.Labels", "Records.Strata", "Records.IDs", "Records.RivalIDs", "Records.IDHashes", "Records.Source")
 
-	crossingtest.Check(t, func(sent *inference.Parts) *inference.Parts {
-		s, arrived := &Set{Records: new(records.Set)}, &inference.Parts{Packed: make([][]scalars.Limbs, len(sent.Packed))}
+	crossingtest.Check(t, func(sent *inferenceprover.Parts) *inferenceprover.Parts {
+		s, arrived := &Set{Records: new(records.Set)}, &inferenceprover.Parts{Packed: make([][]scalars.Limbs, len(sent.Packed))}
 		for i, a := range s.arrays(sent) {
 			s.arrays(arrived)[i].replace(a.bytes)
 		}

@@ -13,8 +13,9 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -37,7 +38,7 @@ type Set struct {
 	columns  []*tableFile // if it has many records: see mostColumnBytes
 	kinds    []int
 	// These are set if the panel's reports can need a proof of inference.
-	Integers                         *proving.TestSet
+	Integers                         *modelprover.TestSet
 	featureCommitments, featuresHash []byte
 
 	Commitment  []byte
@@ -271,7 +272,7 @@ func (s *Set) Matches(e *wire.Enrolment) bool {
 
 // Enrolment returns the entry that enrols the set while a version of the rules is in force.
 func (s *Set) Enrolment(key *tally.Key, revision, rules uint32) (*wire.Enrol, error) {
-	classCounts, err := key.Enrol(s.statement, s.classCounts, s.anchorSeed(s.secrets.under(rules)))
+	classCounts, err := tallyprover.Enrol(key, s.statement, s.classCounts, s.anchorSeed(s.secrets.under(rules)))
 	if err != nil {
 		return nil, err
 	}
@@ -298,7 +299,7 @@ func (l Loader) putOnScales(ctx context.Context, s *Set) ([]float32, error) {
 	defer s.Read()()
 	e := &wire.Enrolment{Key: l.key.Public(), Commitment: s.Commitment, Records: uint64(s.Records.Len())}
 	packs := &packFile{set: s, discards: l.enrolling, file: &tableFile{folder: l.scratch}}
-	s.Integers, err = proving.NewTestSetIn(ctx, packs, l.consortium, s.Spec, e, integers, s.kinds, l.key.Derive("feature seed", l.consortium, []byte(s.panel)), l.cores)
+	s.Integers, err = modelprover.NewTestSetIn(ctx, packs, l.consortium, s.Spec, e, integers, s.kinds, l.key.Derive("feature seed", l.consortium, []byte(s.panel)), l.cores)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
@@ -128,5 +129,5 @@ func (s *Set) Encrypt(form *ledger.Form, counts []uint64, seed [auditlog.SeedSiz
 		return nil, err
 	}
 	statement.SplitsSeed = true
-	return form.Key.SeededReport(statement, counts, s.openAnchors(form), seed)
+	return tallyprover.SeededReport(form.Key, statement, counts, s.openAnchors(form), seed)
 }

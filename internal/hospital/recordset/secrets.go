@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -32,9 +33,9 @@ func (s *Set) anchorSeed(key *identity.Key) [32]byte {
 
 // openAnchors returns the openings of the enrolled counts. The ledger does not say under which version they were enrolled, so their ciphertexts decide.
 func (s *Set) openAnchors(form *ledger.Form) []tally.Opening {
-	ciphertexts, openings := form.Key.EncryptApart(s.statement.Context, s.classCounts, s.anchorSeed(s.secrets.withRecords))
+	ciphertexts, openings := tallyprover.EncryptApart(form.Key, s.statement.Context, s.classCounts, s.anchorSeed(s.secrets.withRecords))
 	if bytes.HasPrefix(ciphertexts, form.Enrolment.Anchors) {
 		return openings
 	}
-	return form.Key.Openings(s.statement, s.classCounts, s.anchorSeed(s.secrets.keyAlone))
+	return tallyprover.Openings(form.Key, s.statement, s.classCounts, s.anchorSeed(s.secrets.keyAlone))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -27,7 +28,7 @@ func TestAKeyWithoutTheRecordsGivesNeitherNoiseNorEnrolledCounts(t *testing.T) {
 		if own.Equal(ht.Key.Public()) != isOld || own.Equal(guessed.NoiseKey(tally).Public()) != isOld {
 			t.Errorf("in version %d, the key alone gives the noise: %t", version, !isOld)
 		}
-		ciphertexts, _ := key.EncryptApart(set.statement.Context, set.classCounts, ht.Key.Derive("anchor seed", ht.Consortium, []byte(set.panel)))
+		ciphertexts, _ := tallyprover.EncryptApart(key, set.statement.Context, set.classCounts, ht.Key.Derive("anchor seed", ht.Consortium, []byte(set.panel)))
 		if bytes.HasPrefix(lt.Must(set.Enrolment(key, 0, version)).ClassCounts, ciphertexts) != isOld {
 			t.Errorf("in version %d, the key alone confirms a guess at the enrolled counts: %t", version, !isOld)
 		}

@@ -4,14 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 )
 
 // A step is a part of a proof that asks for cores of its own.
 type step struct {
 	name string
-	inference.Step
+	inferenceprover.Step
 	evaluation time.Duration // of the model, beside that
 	// needsSlot is set if it reads addresses that depend on the records.
 	needsSlot bool

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
@@ -18,7 +18,7 @@ import (
 // stepsOf takes milliseconds: of the evaluation, and then of each step's serial and parallel part.
 func stepsOf(evaluation time.Duration, parts ...time.Duration) (steps []step) {
 	for part := range slices.Chunk(parts, 2) {
-		steps = append(steps, step{"prove_inference", inference.Step{Serial: part[0] * ms, Parallel: part[1] * ms}, 0, true})
+		steps = append(steps, step{"prove_inference", inferenceprover.Step{Serial: part[0] * ms, Parallel: part[1] * ms}, 0, true})
 	}
 	steps[0].evaluation, steps[len(steps)-1].needsSlot = evaluation*ms, false
 	return steps

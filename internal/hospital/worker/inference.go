@@ -8,9 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
-	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -109,7 +110,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 	}
 
 	var sample coin.Value
-	seedApart := tally.SeedApart(t.seed)
+	seedApart := tallyprover.SeedApart(t.seed)
 	both, either := errgroup.WithContext(ctx)
 	if asker := t.coordinator; isSampled {
 		both.Go(func() (err error) {
@@ -140,7 +141,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 }
 
 // runStages returns the proof.
-func (t *task) runStages(ctx context.Context, work proving.Work) (proof []byte, _ error) {
+func (t *task) runStages(ctx context.Context, work modelprover.Work) (proof []byte, _ error) {
 	if t.tier == schedule.Ordinary {
 		open := t.worker.scheduler.QueueToOpenProof(t.turn)
 		defer open.Release()
@@ -150,8 +151,8 @@ func (t *task) runStages(ctx context.Context, work proving.Work) (proof []byte, 
 	}
 	cores := proofCores{task: t, pauser: t.proof}
 	defer cores.release()
-	for stage := range inference.Stages {
-		s := step{stageNames[stage], work.Stages[stage], 0, stage != inference.Opening}
+	for stage := range inferenceprover.Stages {
+		s := step{stageNames[stage], work.Stages[stage], 0, stage != inferenceprover.Opening}
 		err := cores.run(ctx, s, func(ctx context.Context, cores int) (err error) {
 			proof, err = t.proof.Stage(ctx, cores, t.worker.proverSpeed.slotFor(s, 1))
 			return err
@@ -163,7 +164,7 @@ func (t *task) runStages(ctx context.Context, work proving.Work) (proof []byte, 
 	return proof, nil
 }
 
-var stageNames = [inference.Stages]string{"prove_inference", "fold_proof", "open_proof"}
+var stageNames = [inferenceprover.Stages]string{"prove_inference", "fold_proof", "open_proof"}
 
 // compiling is about what a long proof takes however few records it has.
 const compiling = time.Second

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -35,7 +35,7 @@ func (l *Loan) Job() Job {
 // With that of the rest, the other machine could test guesses at the noise and at who has withdrawn.
 func (l *Loan) Seed(ctx context.Context) ([32]byte, error) {
 	_, err := l.owedTask(ctx)
-	return tally.SeedApart(l.seed), err
+	return tallyprover.SeedApart(l.seed), err
 }
 
 func (l *Loan) owedTask(ctx context.Context) (*task, error) {

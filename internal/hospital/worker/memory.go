@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime/debug"
 
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
@@ -87,9 +87,9 @@ func (t *task) toAdmit(file []byte) int {
 		return largeCircuitBytes
 	}
 	if t.form.Tally.Proof == nil { // this process and a child each have the file, and the runnable one
-		return 4*len(file) + proving.AdmissionBytes(file)
+		return 4*len(file) + admission.Bytes(file)
 	}
-	return len(file) + proving.AdmissionBytes(file)
+	return len(file) + admission.Bytes(file)
 }
 
 // toCompute returns that for a model's run or proof. Ordinary runs share the cores, so each counts as having one.

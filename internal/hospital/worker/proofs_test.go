@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
@@ -35,7 +35,7 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 					gate := new(parallel.Gate)
 					held := proofCores{task: k, pauser: gate}
 					defer held.release()
-					_ = held.run(ctx, step{"prove_inference", inference.Step{Parallel: estimate}, 0, true}, func(ctx context.Context, given int) error {
+					_ = held.run(ctx, step{"prove_inference", inferenceprover.Step{Parallel: estimate}, 0, true}, func(ctx context.Context, given int) error {
 						cores = given
 						return parallel.New(parallel.WithGate(ctx, gate), given).Each(int(estimate/(10*ms)), func(int) { block() })
 					})
@@ -96,7 +96,7 @@ func TestProvingIsTimedOnMadeUpRecords(t *testing.T) {
 }
 
 func TestAQuickProverGivesTheModelNoLessTime(t *testing.T) {
-	step := step{Step: inference.Step{Parallel: 100 * time.Millisecond}, evaluation: 200 * time.Millisecond}
+	step := step{Step: inferenceprover.Step{Parallel: 100 * time.Millisecond}, evaluation: 200 * time.Millisecond}
 	for perSecond, want := range map[time.Duration]time.Duration{time.Second / 2: 150 * time.Millisecond, 2 * time.Second: 360 * time.Millisecond} {
 		var speed proverSpeed
 		speed.perSecond.Store(int64(perSecond))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 )
@@ -44,7 +45,7 @@ func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 			return nil, err
 		}
 		t.alterNoise(counts[plan.Decrypted(t.form.Tally.Round):])
-		proved, err := t.form.Key.Report(statement, counts, nil)
+		proved, err := tallyprover.Report(t.form.Key, statement, counts, nil)
 		return &Report{Encrypted: proved, Withdrawn: withdrawn}, err
 	})
 }

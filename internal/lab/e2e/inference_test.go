@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -160,7 +161,7 @@ func checkProvedReceipt(c *cluster, data, model, otherModel []byte) {
 	}
 	// One verifier for all, since what it remembers must excuse nothing.
 	verifier := receipt.NewVerifier(c.Trust)
-	_, err := verifier.VerifyWithModel(data, model)
+	_, err := verifier.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: quantize.Finder(model)})
 	ok(c.t, err)
 	r, err := wire.Decode[wire.Receipt](slices.Clone(data))
 	ok(c.t, err)

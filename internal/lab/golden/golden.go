@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -143,7 +144,7 @@ func verify(trust *identity.Trust, data, model []byte) ([]byte, error) {
 		}
 		found.Model = fmt.Sprintf("%x", wire.Hash(trained.Model))
 	} else {
-		proved, err := receipt.NewVerifier(trust).VerifyStream(reader(data), receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: true})
+		proved, err := receipt.NewVerifier(trust).VerifyStream(reader(data), receipt.Options{FindModel: quantize.Finder(model), AllowShort: true})
 		if err != nil {
 			return nil, err
 		}

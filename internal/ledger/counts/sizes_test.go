@@ -5,7 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
+	"github.com/tallyboard/tallyboard/internal/crypto/rowproof/rowprover"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 )
 
@@ -48,7 +49,7 @@ func TestAStatedSizeIsProved(t *testing.T) {
 	for first, fits := range map[int]bool{23: false, 24: false, 25: true, 38: true, 39: false, 40: false} {
 		counts := must(plain.EnrolmentCounts(twoSubgroups(first, 63-first)))
 		counts[len(counts)-2], counts[len(counts)-1] = uint64(first-25), uint64(63-first-25)
-		if _, err := key.Enrol(statement, counts, [32]byte{1}); fits == errors.Is(err, rowproof.ErrWitness) {
+		if _, err := tallyprover.Enrol(key, statement, counts, [32]byte{1}); fits == errors.Is(err, rowprover.ErrWitness) {
 			t.Errorf("%d of 63 records, stated as 32: %v", first, err)
 		}
 	}
@@ -56,7 +57,7 @@ func TestAStatedSizeIsProved(t *testing.T) {
 	l.Groupings, l.Stated = []int{3}, []uint64{32, 32, 32}
 	for first, fits := range map[uint64]bool{39: true, 40: false} {
 		counts := []uint64{first + 60, 0, first, 0, 30, 0, 30, 0, first - 25, 5, 5}
-		if _, err := key.Enrol(must(l.EnrolmentStatement([]byte("enrolment"), first+60)), counts, [32]byte{1}); fits != (err == nil) {
+		if _, err := tallyprover.Enrol(key, must(l.EnrolmentStatement([]byte("enrolment"), first+60)), counts, [32]byte{1}); fits != (err == nil) {
 			t.Errorf("%d records, stated as 32: %v", first, err)
 		}
 	}

@@ -8,8 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
+	"github.com/tallyboard/tallyboard/internal/crypto/rowproof/rowprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -253,13 +254,13 @@ func TestASubgroupsImpossibleTotalHasNoProof(t *testing.T) {
 	key, l, seed := tallytest.New(4, 3).Key, withMask(false), [32]byte{1}
 	kinds, counts := maskCounts(l, 900, 0, 1, 1)
 	enrolled, enrolment := must(l.EnrolmentCounts(kinds)), must(l.EnrolmentStatement([]byte("enrolment"), 3))
-	s := must(l.Statement([]byte("report"), 3, must(key.CheckEnrolment(enrolment, must(key.Enrol(enrolment, enrolled, seed))))))
+	s := must(l.Statement([]byte("report"), 3, must(key.CheckEnrolment(enrolment, must(tallyprover.Enrol(key, enrolment, enrolled, seed))))))
 	l.AddSlack(s, 3)
-	for moved, want := range map[uint64]error{100: nil, 101: rowproof.ErrWitness} {
+	for moved, want := range map[uint64]error{100: nil, 101: rowprover.ErrWitness} {
 		lie := slices.Clone(counts)
 		lie[l.part()+1] += moved
 		lie[2*l.part()+1] -= moved
-		if _, err := key.Report(s, append(lie, l.Slack(lie)...), key.Openings(enrolment, enrolled, seed)); !errors.Is(err, want) {
+		if _, err := tallyprover.Report(key, s, append(lie, l.Slack(lie)...), tallyprover.Openings(key, enrolment, enrolled, seed)); !errors.Is(err, want) {
 			t.Errorf("with %d steps moved to a patient who has 900 of 1,000, got %v", moved, err)
 		}
 	}

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
+	"github.com/tallyboard/tallyboard/internal/crypto/rowproof/rowprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
@@ -122,11 +123,11 @@ func TestThroughRealProofs(t *testing.T) {
 	classCounts, seed := must(Layout{Tables: label(2, 0)}.EnrolmentCounts(labels)), [32]byte{1}
 
 	enrolment := must(Layout{Tables: label(2, 0)}.EnrolmentStatement([]byte("enrolment"), 5))
-	if _, err := key.Enrol(enrolment, []uint64{2, 2}, seed); !errors.Is(err, rowproof.ErrWitness) {
+	if _, err := tallyprover.Enrol(key, enrolment, []uint64{2, 2}, seed); !errors.Is(err, rowprover.ErrWitness) {
 		t.Errorf("enrolling too few records: %v", err)
 	}
-	anchors := must(key.CheckEnrolment(enrolment, must(key.Enrol(enrolment, classCounts, seed))))
-	openings := key.Openings(enrolment, classCounts, seed)
+	anchors := must(key.CheckEnrolment(enrolment, must(tallyprover.Enrol(key, enrolment, classCounts, seed))))
+	openings := tallyprover.Openings(key, enrolment, classCounts, seed)
 
 	for _, l := range []Layout{{Tables: label(2, 0)}, {Tables: label(2, 0), PerRecord: true}, {Tables: label(2, 0), Lanes: 2}, {Tables: label(2, 4), Lanes: 8, Binning: only(binningtest.Equal(4))}} {
 		s := must(l.Statement([]byte("report"), 5, anchors))
@@ -137,13 +138,13 @@ func TestThroughRealProofs(t *testing.T) {
 		weaker := *s
 		weaker.Constraints = s.Constraints[l.rows():]
 		_, errs := key.CheckReports([]tally.SentReport{
-			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(key.Report(s, counts, openings))},
-			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(key.Report(&weaker, relabelled, openings))},
+			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(tallyprover.Report(key, s, counts, openings))},
+			{Statement: s, Decrypted: l.Decrypted(), Bytes: must(tallyprover.Report(key, &weaker, relabelled, openings))},
 		})
 		if errs[0] != nil || errs[1] == nil {
 			t.Errorf("%+v: the honest report got %v, and the false one %v", l, errs[0], errs[1])
 		}
-		if _, err := key.Report(s, relabelled, openings); !errors.Is(err, rowproof.ErrWitness) {
+		if _, err := tallyprover.Report(key, s, relabelled, openings); !errors.Is(err, rowprover.ErrWitness) {
 			t.Errorf("%+v: proving relabelled records: %v", l, err)
 		}
 	}

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
+	"github.com/tallyboard/tallyboard/internal/crypto/rowproof/rowprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 )
@@ -83,9 +84,9 @@ func TestAThinSubgroupCannotEnrol(t *testing.T) {
 	key, seed := tallytest.New(4, 3).Key, [32]byte{1}
 	kinds, predicted, risks := randomRecords(60)
 	enrolment, enrolled := must(grouped.EnrolmentStatement([]byte("enrolment"), 60)), must(grouped.EnrolmentCounts(kinds))
-	anchors := must(key.CheckEnrolment(enrolment, must(key.Enrol(enrolment, enrolled, seed))))
+	anchors := must(key.CheckEnrolment(enrolment, must(tallyprover.Enrol(key, enrolment, enrolled, seed))))
 	s := must(grouped.Statement([]byte("report"), 60, anchors))
-	report := must(key.Report(s, must(grouped.Count(kinds, predicted, risks)), key.Openings(enrolment, enrolled, seed)))
+	report := must(tallyprover.Report(key, s, must(grouped.Count(kinds, predicted, risks)), tallyprover.Openings(key, enrolment, enrolled, seed)))
 	if _, errs := key.CheckReports([]tally.SentReport{{Statement: s, Decrypted: grouped.Decrypted(), Bytes: report}}); errs[0] != nil {
 		t.Fatal(errs[0])
 	}
@@ -103,10 +104,10 @@ func TestAThinSubgroupCannotEnrol(t *testing.T) {
 	lax := grouped
 	lax.LeastInSubgroup = 4
 	counts := must(lax.EnrolmentCounts(kinds))
-	if _, err := key.Enrol(enrolment, counts, seed); !errors.Is(err, rowproof.ErrWitness) {
+	if _, err := tallyprover.Enrol(key, enrolment, counts, seed); !errors.Is(err, rowprover.ErrWitness) {
 		t.Errorf("proving it: %v", err)
 	}
-	if _, err := key.CheckEnrolment(enrolment, must(key.Enrol(must(lax.EnrolmentStatement([]byte("enrolment"), 60)), counts, seed))); err == nil {
+	if _, err := key.CheckEnrolment(enrolment, must(tallyprover.Enrol(key, must(lax.EnrolmentStatement([]byte("enrolment"), 60)), counts, seed))); err == nil {
 		t.Error("a proof of four passed for five")
 	}
 	// Nor can it claim records that are in no class count.

@@ -6,8 +6,10 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/coin/coinprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
@@ -58,7 +60,8 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 	if layout := ledger.EnrolmentLayout(panel, admitted.Spec); layout.Subgroups() > 0 {
 		e.Subgroups = Must(layout.RoundSubgroups(c.kindsAt(hospital, records, layout), func(int) uint64 { return records }))
 	}
-	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
+	statement, counts, seed := c.enrolled(hospital, panel, admitted.Spec, e)
+	proved := Must(tallyprover.Enrol(Must(v.Key(admitted.KeyEpoch)), statement, counts, seed))
 	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved, Subgroups: e.Subgroups}
 	if ledger.HasFeatureCommitments(panel, admitted.Spec) {
 		// Any points will do, since the rules check no proof of inference.
@@ -102,7 +105,7 @@ func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
 	counts := c.Counts(number, seat)
 	counts = form.Plaintext(counts, form.Noise(c.Key(hospital), counts))
-	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, c.Anchors(number, seat))), nil, nil)
+	return form.Blob(c.Key(hospital), Must(tallyprover.Report(form.Key, Must(form.Statement()), counts, c.Anchors(number, seat))), nil, nil)
 }
 
 // Anchors returns the openings of the class counts that a seat's report is tied to. A round of training has none.
@@ -111,7 +114,8 @@ func (c *Consortium) Anchors(number uint64, seat uint32) []tally.Opening {
 	if form.Job != nil {
 		return nil
 	}
-	return form.Key.Openings(c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment))
+	statement, counts, seed := c.enrolled(hospital, form.Tally.Panel, form.Spec, form.Enrolment)
+	return tallyprover.Openings(form.Key, statement, counts, seed)
 }
 
 // FalseReport returns a blob that the hospital has signed, and whose proof is false.
@@ -170,7 +174,7 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 	toss := ledger.NoiseToss(c.Trust.ID, key, t)
 	var sent []tally.SentShare
 	for _, member := range c.Everyone()[:key.Threshold()] {
-		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(toss.Share(c.keyShare(t, member)))})
+		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(coinprover.Share(toss, c.keyShare(t, member)))})
 	}
 	shares, _ := toss.CheckShares(sent)
 	tossed, proof, err := toss.Combine(shares)
@@ -180,7 +184,7 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 // NoiseCoinShare returns a member's share of that coin.
 func (c *Consortium) NoiseCoinShare(number uint64, member uint32) []byte {
 	t := c.Tally(number)
-	return Must(ledger.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t).Share(c.keyShare(t, member)))
+	return Must(coinprover.Share(ledger.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t), c.keyShare(t, member)))
 }
 
 func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
@@ -191,7 +195,7 @@ func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
 // Share returns a member's signed share of a tally's sum.
 func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
 	t := c.Tally(number)
-	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(c.keyShare(t, member).Share(sum)))
+	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(tallyprover.Share(c.keyShare(t, member), sum)))
 }
 
 // CoinAnswer returns a member's answer to a seat's request for its coin, before it is signed.

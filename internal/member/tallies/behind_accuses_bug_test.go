@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -38,7 +40,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	}
 	enrol := c.Enrolment("h0", spec.Name, records, 0)
 	enrolment := &wire.Enrolment{Key: c.Key("h0").Public(), Commitment: enrol.Commitment, Records: records}
-	set := lt.Must(proving.NewTestSet(t.Context(), c.Trust.ID, spec, enrolment, features, kinds, [32]byte{1}, 1))
+	set := lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, enrolment, features, kinds, [32]byte{1}, 1))
 	enrol.FeatureCommitments = set.FeatureCommitments()
 	entries := [][]byte{c.Entry("h0", &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})}
 	for seat := uint32(1); seat < hospitals; seat++ {
@@ -71,7 +73,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	shares, _ := toss.CheckShares(answers)
 	sample, coinProof, err := toss.Combine(shares)
 	lt.Must(0, err)
-	proved := lt.Must(form.Key.SeededReport(lt.Must(form.Statement()), results.Counts, c.Anchors(number, 0), [32]byte{2}))
+	proved := lt.Must(tallyprover.SeededReport(form.Key, lt.Must(form.Statement()), results.Counts, c.Anchors(number, 0), [32]byte{2}))
 	inference := lt.Must(results.Prove(t.Context(), sample, [32]byte{2}, 1))
 	report := &wire.Report{Tally: number, TallyId: form.Tally.Id, Proved: proved, Inference: inference, Coin: &wire.Coin{Sharing: ledger.Sharing(form.Key), Proof: coinProof}}
 	blob := form.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin)

@@ -8,13 +8,13 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func deepForest(size int) *proving.Admission {
+func deepForest(size int) *admission.Verdict {
 	const features, leaves = 32, 1 << 11
 	random, b, trees := rand.New(rand.NewPCG(1, 0)), onnx.NewBuilder(), make([]onnx.Tree, size)
 	for n := range trees {
@@ -32,7 +32,7 @@ func deepForest(size int) *proving.Admission {
 	spec := lt.New(4).Spec("sepsis")
 	spec.Features, spec.Scales = make([]string, features), slices.Repeat([]*wire.Scale{{High: 1000}}, features)
 	spec.Inference, spec.MaxProofCost, spec.MaxModelBytes = wire.Inference_INFERENCE_REQUIRED, 25_000_000, 16<<20
-	return lt.Must(prepare.InBins(spec, b.Model().Bytes(), nil)).Admission
+	return lt.Must(prepare.InBins(spec, b.Model().Bytes(), nil)).Verdict
 }
 
 // The forest's file has 7 MiB, and its proof costs less than a large one's. Reports on twenty such would hold nearly 2 GiB that nothing counts.
@@ -78,7 +78,7 @@ func TestABacklogOfSmallerForestsHoldsOnlySoMuchOutsideTheLargeRoom(t *testing.T
 // One team's forests of falling sizes each have a report waiting, and leave no gap that another's small forest would fit.
 func TestOneTeamsBacklogSendsNoOtherTeamsModelToTheLargeRoom(t *testing.T) {
 	w, tallies := &Worker{inference: newInference(new(load), 1)}, 0
-	checkedOutside := func(team string, admission *proving.Admission) bool {
+	checkedOutside := func(team string, admission *admission.Verdict) bool {
 		tallies++
 		// It names no file, so the way to the large room ends in an error.
 		tally := &wire.Tally{Id: fmt.Append(nil, tallies), Team: team, Proof: admission.Due(), Submission: &wire.Signed{Payload: []byte{0xff}}}
@@ -88,7 +88,7 @@ func TestOneTeamsBacklogSendsNoOtherTeamsModelToTheLargeRoom(t *testing.T) {
 		return err == nil
 	}
 	small := deepForest(1)
-	for _, forest := range []*proving.Admission{deepForest(45), small} {
+	for _, forest := range []*admission.Verdict{deepForest(45), small} {
 		for i := 0; i < ledger.DailyQuota && checkedOutside("eve", forest); i++ {
 		}
 	}

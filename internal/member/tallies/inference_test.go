@@ -9,8 +9,10 @@ import (
 	"weak"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -24,7 +26,7 @@ type provingRig struct {
 	rig
 	number uint64
 	model  *proving.Model
-	sets   []*proving.TestSet
+	sets   []*modelprover.TestSet
 }
 
 func newProvingRig(t *testing.T) provingRig {
@@ -54,7 +56,7 @@ func stoppedProvingRig(t *testing.T) provingRig {
 		c.Pass(c.HospitalMotion(name))
 		enrol := c.Enrolment(name, spec.Name, records, 0)
 		e := &wire.Enrolment{Key: c.Key(name).Public(), Commitment: enrol.Commitment, Records: records}
-		r.sets = append(r.sets, lt.Must(proving.NewTestSet(t.Context(), c.Trust.ID, spec, e, features, kinds, [32]byte{}, 1)))
+		r.sets = append(r.sets, lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, e, features, kinds, [32]byte{}, 1)))
 		enrol.FeatureCommitments = r.sets[seat].FeatureCommitments()
 		c.Accept(c.Entry(name, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}}))
 	}
@@ -78,7 +80,7 @@ func (r provingRig) proved(seat uint32, honest bool) []byte {
 	if !honest {
 		results = lt.Must(results.Falsified(ctx, 1))
 	}
-	row := lt.Must(form.Key.SeededReport(lt.Must(form.Statement()), results.Counts, r.Anchors(r.number, seat), [32]byte{}))
+	row := lt.Must(tallyprover.SeededReport(form.Key, lt.Must(form.Statement()), results.Counts, r.Anchors(r.number, seat), [32]byte{}))
 	return form.Blob(r.Key(name), row, lt.Must(results.Prove(ctx, coin.Value{}, [32]byte{}, 1)), nil)
 }
 

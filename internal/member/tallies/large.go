@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -86,7 +86,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 	err := w.inference.inLargeTurn(ctx, request.Submission.Challenge, request.Team.Card.Name, func() error {
 		return heap.Within(admissionBytes, func() error {
 			return model.Lend(func(file []byte) (err error) {
-				proof, err = w.admitNamed(proving.Admit, request, file)
+				proof, err = w.admitNamed(admission.Admit, request, file)
 				return err
 			})
 		})

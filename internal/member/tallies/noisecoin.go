@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/coin/coinprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -39,7 +40,7 @@ func (w *Worker) coinShare(sharing *tally.Key, toss *coin.Toss) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	return toss.Share(keyShare)
+	return coinprover.Share(toss, keyShare)
 }
 
 // landCoin checks the coin shares that have come, once they could be enough, and reports whether the coin is known.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -156,7 +156,7 @@ func TestALargeCircuitIsNotBuiltInAnOrdinaryTurn(t *testing.T) {
 	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
 	entry := lt.Must(prepare.InBins(spec, modeltest.ManyUnits(1, 120, 1), nil))
 	before := allocated()
-	whole := lt.Must(proving.Admit(spec, entry.File, entry.Bins))
+	whole := lt.Must(admission.Admit(spec, entry.File, entry.Bins))
 	inFull := allocated() - before
 
 	r := startRig(t, c)

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/export"
+	v1 "github.com/tallyboard/tallyboard/internal/eval/export/v1"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -166,7 +167,7 @@ func (r *Replay) Finish() (*Trained, error) {
 	}
 	model, divisor := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights), 1.0
 	if job.IntegerModels <= 1 {
-		model, divisor = export.OfVersion1(r.Plan, r.Latest.Spec, r.state.Weights)
+		model, divisor = v1.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
 	}
 	t := &Trained{
 		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,

@@ -44,10 +44,10 @@ func TestARememberedSumExcusesNoProofOfInference(t *testing.T) {
 		if proved, err := v.Verify(data); err != nil || proved.InferenceChecked {
 			t.Fatalf("without the model's file: %+v, %v", proved, err)
 		}
-		if _, err := v.VerifyWithModel(data, file); !errors.Is(err, proving.ErrFalse) {
+		if _, err := v.VerifyWithModel(data, entry.File); !errors.Is(err, proving.ErrFalse) {
 			t.Fatalf("with the model's file: %v", err)
 		}
-		for _, other := range [][]byte{{}, file[1:]} {
+		for _, other := range [][]byte{{}, file, entry.File[1:]} {
 			if _, err := v.VerifyWithModel(data, other); !errors.Is(err, proving.ErrOtherModel) {
 				t.Fatalf("with another file, of %d bytes: %v", len(other), err)
 			}

@@ -10,6 +10,7 @@ import (
 	"testing/iotest"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -98,7 +99,7 @@ func TestNoMemberCanShareAQuotedSum(t *testing.T) {
 	c := scored()
 	ceremony := ledgertest.Must(c.View().KeyCeremony(1))
 	quoted := ledgertest.Must(ceremony.Key().QuotedSum(nil, c.Sum(1).Bytes(), nil))
-	if _, err := ledgertest.Must(ceremony.Share(c.Member(0).DealKey())).Share(quoted); err == nil {
+	if _, err := tallyprover.Share(ledgertest.Must(ceremony.Share(c.Member(0).DealKey())), quoted); err == nil {
 		t.Error("it was shared")
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
-	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
@@ -30,8 +29,8 @@ type Claims struct {
 	Last, OnFirst          group.Scalar
 }
 
-// newClaims leaves out the Lefts.
-func newClaims(weights []group.Scalar, lengths []int, point []group.Scalar, last *group.Scalar) *Claims {
+// NewClaims leaves out the Lefts.
+func NewClaims(weights []group.Scalar, lengths []int, point []group.Scalar, last *group.Scalar) *Claims {
 	c := &Claims{Weights: slices.Clone(weights), OnPads: make([]group.Scalar, 2*len(point)+1), Last: *last, OnFirst: *scalars.One()}
 	for i, length := range lengths {
 		first := len(point) - scalars.Variables(length)
@@ -51,34 +50,11 @@ func newClaims(weights []group.Scalar, lengths []int, point []group.Scalar, last
 	return c
 }
 
-// ProvePadded spoils the vectors. It fails only if the workers' context ends.
-func ProvePadded(workers parallel.Pool, w *tape.Writer, weights []group.Scalar, pairs []Pair, pads []group.Scalar) (*Claims, error) {
-	var lengths []int
-	for _, p := range pairs {
-		lengths = append(lengths, len(p.A))
-	}
-	point, lastWeights, err := prove(workers, w, weights, pairs, pads)
-	if err != nil {
-		return nil, err
-	}
-	cross, ofLefts, lefts := pads[2*len(point)], pads[2*len(point)+1:], make([]group.Scalar, len(pairs))
-	for i, p := range pairs {
-		scalars.AddProduct(&cross, scalars.Product(&lastWeights[i], &ofLefts[i]), &p.B[0])
-		lefts[i] = p.A[0]
-	}
-	w.Scalars("cross", &cross)
-	c := newClaims(weights, lengths, point, w.Challenge("s"))
-	scalars.AddScaled(lefts, &c.Last, ofLefts)
-	w.Vector("left", lefts)
-	c.Lefts = lefts
-	return c, nil
-}
-
 // VerifyPadded follows a proof. The caller must check what it returns.
 func VerifyPadded(r *tape.Reader, claim *group.Scalar, weights []group.Scalar, lengths []int) (_ *Claims, value *group.Scalar) {
 	point, value := Verify(r, claim, slices.Max(lengths))
 	cross := &r.Scalars("cross", 1)[0]
-	c := newClaims(weights, lengths, point, r.Challenge("s"))
+	c := NewClaims(weights, lengths, point, r.Challenge("s"))
 	scalars.AddProduct(value, &c.Last, cross)
 	c.Lefts = r.Scalars("left", len(lengths))
 	return c, value

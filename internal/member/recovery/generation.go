@@ -18,20 +18,31 @@ import (
 // nextGenerationKey holds the recoveries of a generation that begins at the next start, when consensus no longer runs.
 const nextGenerationKey = "next generation"
 
-// canFollow reports whether a generation is newer than this member's, and has kept every block that this member holds.
-func (r *Recovery) canFollow(other checkpoint.Generation) bool {
+// Votes that lie in restored folders can decide a late block at any moment, even while the members go over to a plan that ends before it.
+// No member can rule that out, since a liar may hold the votes. So entering a generation is not final, and its first block is:
+//
+//   - While it has no block, a member goes back from it if too many have taken the late block: see [survey.cameToNothing].
+//   - Once it has one, a member that had a part in its plan follows it from the late block: see [Recovery.canFollow].
+
+// canFollow reports whether a generation is newer than this member's, and has kept every block that this member held when the plan was made.
+// Its blocks go up to a height.
+func (r *Recovery) canFollow(other checkpoint.Generation, height uint64) bool {
 	own, head := r.Replica.Generation(), r.Replica.Head()
 	if len(other) <= len(own) || !other.Follows(own) {
 		return false
 	}
-	base := other[len(own)].GetPlan().GetBase()
-	return head.Height < base.GetHeight() || proto.Equal(head, base)
+	plan := other[len(own)].GetPlan()
+	if head.Height < plan.GetBase().GetHeight() || proto.Equal(head, plan.GetBase()) {
+		return true
+	}
+	// A certified block may have been shown, and only its operator may give that up.
+	return r.Ticket.isIn(plan) && height > plan.GetBase().GetHeight() && r.Replica.Certificate().GetCheckpoint().GetHeight() <= plan.GetBase().GetHeight()
 }
 
 // isLeftBehindBy reports whether a peer has blocks of a generation that this member could enter only by giving up some of its own history.
 func (r *Recovery) isLeftBehindBy(other *wire.Standing) bool {
 	made := checkpoint.Generation(other.GetRecoveries()).At(other.GetHead().GetHeight())
-	return !r.Replica.Generation().Follows(made) && !r.canFollow(made)
+	return !r.Replica.Generation().Follows(made) && !r.canFollow(made, other.GetHead().GetHeight())
 }
 
 // mayEnter reports whether a quorum has signed a peer's generation, and that has not come to nothing: the members that a plan left out
@@ -39,14 +50,15 @@ func (r *Recovery) isLeftBehindBy(other *wire.Standing) bool {
 // the plan, or a block of the new generation too.
 func (r *Recovery) mayEnter(answer *wire.LastVotes) bool {
 	newer := checkpoint.Generation(answer.Recoveries)
-	if !r.canFollow(newer) {
+	if !r.canFollow(newer, answer.Height) {
 		return false
 	}
 	trust, err := r.Membership.Trust().Extend(answer.Handovers)
 	if err != nil || newer.Check(trust) != nil {
 		return false
 	}
-	if r.proved() <= newer[len(r.Replica.Generation())].Plan.Base.Height || r.Ticket.isIn(newer.Plan()) {
+	base := newer[len(r.Replica.Generation())].Plan.Base.Height
+	if r.Replica.Head().Height <= base && (r.proved() <= base || r.Ticket.isIn(newer.Plan())) {
 		return true
 	}
 	_, err = consensus.Prove(trust, newer, answer.Last, newer.BaseHeight())
@@ -80,6 +92,13 @@ func (r *Recovery) followNewer(ctx context.Context, answers []*wire.LastVotes) e
 	r.Log.Info("restoring a snapshot of a newer generation", "generation", len(newer))
 	assured := replica.Assured(heights, r.faulty())
 	return r.restore(ctx, newer, max(assured, newer.BaseHeight()), assured)
+}
+
+// goBack leaves a generation that has no block, for a snapshot of the one before. Its votes in that are forgotten, so the folder then counts as a copy.
+func (r *Recovery) goBack(ctx context.Context) error {
+	own := r.Replica.Generation()
+	r.Log.Warn("the recovery came to nothing, since other members have taken a later block; going back to their ledger", "generation", len(own)-1)
+	return r.restore(ctx, own[:len(own)-1], own.BaseHeight()+1, own.BaseHeight()+1)
 }
 
 // beginGeneration has the next start enter a generation whose base is this member's head.

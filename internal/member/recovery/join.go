@@ -26,6 +26,9 @@ import (
 // intactKey holds the id of the generation in which the folder became intact. It counts only while the folder is the original.
 const intactKey = "intact in"
 
+// noGeneration is no generation's id. An empty value would be that of the first.
+const noGeneration = "no generation"
+
 // Found makes a new data folder that of a founder, which votes from the first block on.
 func Found(dir string) error {
 	db, err := OpenLedger(dir)

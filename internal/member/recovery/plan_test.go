@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -220,21 +219,47 @@ func TestAPlanThatCameToNothingDrawsNoEmptyFolderAway(t *testing.T) {
 	}
 }
 
-func TestAMemberThatIsAloneInANewGenerationStopsOnceTheOldOneHasGoneOn(t *testing.T) {
-	d := newDisaster(t, "ciii")
+// F790. The block comes from the member that the plan left out, or from votes that restored folders hold.
+func TestAMemberGivesUpANewGenerationOnlyOnceAnHonestOneHasTakenALateBlock(t *testing.T) {
+	for folders, without := range map[string][]string{"ciii": {"m3"}, "cccc": nil} {
+		d := newDisaster(t, folders)
+		for id := range 3 {
+			lt.Must(0, d.sign(id, without...))
+		}
+		if err := d.review(0); !errors.Is(err, ErrStartAgain) {
+			t.Fatal(err)
+		}
+		first := d.startAgain(0, d.members[0].Dir)
+		for late := range 4 {
+			if late > 0 {
+				d.runBlock(late)
+			}
+			if got := first.survey(t.Context(), first.roster()).cameToNothing(); got != (late > 1) {
+				t.Errorf("with the folders %s, of which %d have the late block, it goes back: %v", folders, late, got)
+			}
+		}
+	}
+}
+
+// F790
+func TestAnAttendeeGivesUpALateBlockOnlyForAGenerationThatRuns(t *testing.T) {
+	d := newDisaster(t, "cccc")
 	for id := range 3 {
-		lt.Must(0, d.sign(id, "m3"))
+		lt.Must(0, d.sign(id))
 	}
 	if err := d.review(0); !errors.Is(err, ErrStartAgain) {
 		t.Fatal(err)
 	}
-	d.startAgain(0, d.members[0].Dir)
-	for id := 1; id < 4; id++ {
-		lt.Must(0, d.review(0))
-		d.runBlock(id)
+	late, next := d.members[3], d.startAgain(0, d.members[0].Dir).Replica.Generation()
+	d.runBlock(3)
+	if late.canFollow(next, next.BaseHeight()) || !late.canFollow(next, next.BaseHeight()+1) {
+		t.Error("it does not wait for exactly the generation's first block")
 	}
-	if err := d.review(0); err == nil || !strings.Contains(err.Error(), "move that aside") {
-		t.Errorf("it gives %v", err)
+	for _, id := range d.Everyone() {
+		late.Replica.Endorsed(id, &wire.SignedCheckpoint{Checkpoint: late.Replica.Head(), Signature: checkpoint.Sign(d.Member(id), late.Replica.Head())})
+	}
+	if late.canFollow(next, next.BaseHeight()+1) {
+		t.Error("it would give up a certified block")
 	}
 }
 
@@ -309,28 +334,5 @@ func TestALedgerCanBeRecoveredAroundAHandoverExactlyWhenItCannotGoOn(t *testing.
 			}
 			c.Block()
 		}
-	}
-}
-
-// F790. Votes that restored folders hold can decide one more block just after the members start.
-func TestABlockThatComesAsTheLastOperatorSignsLeavesNoMemberApart(t *testing.T) {
-	if bugtest.StillOpen(t, "F790") {
-		return
-	}
-	d := newDisaster(t, "cccc")
-	for id := range 3 {
-		lt.Must(0, d.sign(id))
-	}
-	if errors.Is(d.review(0), ErrStartAgain) {
-		d.startAgain(0, d.members[0].Dir)
-	}
-	for id := 1; id < 4; id++ {
-		d.runBlock(id)
-	}
-	if !d.members[0].Replica.Generation().Is(d.members[1].Replica.Generation()) {
-		t.Errorf("the members are in two generations, and another plan gives: %v", d.sign(1))
-	}
-	if err := d.sign(1, "m0"); err != nil {
-		t.Errorf("leaving the first member out gives %v", err)
 	}
 }

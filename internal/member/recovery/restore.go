@@ -117,7 +117,7 @@ func adoptRestored(dir string) error {
 // A restoration is the search for a snapshot. It is for one goroutine.
 type restoration struct {
 	*Recovery
-	generation checkpoint.Generation // this member's, or a newer one that it can follow
+	generation checkpoint.Generation // this member's, a newer one that it can follow, or the one that it goes back to
 	*pace
 }
 
@@ -212,7 +212,9 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	}
 	stall.Stop()
 	at := first.Checkpoint
-	if at.GetHeight()+snapshotLag/2 < kind.near || at.GetHeight() <= s.Height() {
+	// A newer generation may have given up this member's last blocks, and so be at a lower height or an earlier time.
+	isNewer := len(s.generation) > len(s.Replica.Generation())
+	if at.GetHeight()+snapshotLag/2 < kind.near || (at.GetHeight() <= s.Height() && !isNewer) {
 		return fmt.Errorf("its snapshot is old, from height %d", at.GetHeight())
 	}
 	checked, err := s.check(ctx, source, kind, first)
@@ -225,7 +227,7 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		return err
 	}
 	stall.Stop()
-	if at.TimeMs < s.Replica.Head().TimeMs {
+	if at.TimeMs < s.Replica.Head().TimeMs && !isNewer {
 		return errors.New("its snapshot is of a history that this member has left")
 	}
 	if at.TimeMs-s.Replica.Head().TimeMs > longAbsence.Milliseconds() {
@@ -261,8 +263,11 @@ func (s *restoration) check(ctx context.Context, source mesh.Source, kind snapsh
 
 // fill stores a snapshot in an empty database.
 func (s *restoration) fill(db *statedb.DB, at *wire.Checkpoint, checked []*wire.BootstrapState, next func() (*wire.SnapshotPart, error)) error {
-	// The folder stays as intact as it was, since its votes are all at heights that the snapshot has decided.
+	// The folder stays as intact as it was, since its votes are all at heights that the snapshot has decided. It has none of a generation that it goes back to.
 	intactIn, err := s.Replica.DB.Value(intactKey)
+	if len(s.generation) < len(s.Replica.Generation()) {
+		intactIn = []byte(noGeneration)
+	}
 	if err == nil {
 		err = db.Put(intactKey, intactIn)
 	}

@@ -62,7 +62,7 @@ func (r *Recovery) heedCertificate(certificate *wire.Certificate) (conflicts boo
 	if signers == nil || (at.Rules <= 1 && r.wasRestoredByVersion1()) {
 		return false, err
 	}
-	if conflicts || (later && !r.canFollow(its)) {
+	if conflicts || (later && !r.canFollow(its, at.Height)) {
 		return conflicts, r.haltAtFork(min(at.Height, head.Height), certificate)
 	}
 	if !later {
@@ -117,7 +117,7 @@ func (r *Recovery) provedOld(why string) error {
 	}
 	r.Log.Warn(goneBack, "because", why)
 	// The stamp may be renewed at this very moment, so the database says it too.
-	if err := errors.Join(r.distrustFolder(), r.Replica.DB.Put(intactKey, []byte("no generation"))); err != nil || !r.mayVote {
+	if err := errors.Join(r.distrustFolder(), r.Replica.DB.Put(intactKey, []byte(noGeneration))); err != nil || !r.mayVote {
 		return err
 	}
 	return fmt.Errorf("the data folder is old; %w", ErrStartAgain)

@@ -121,6 +121,20 @@ func (s *survey) isGoingOver(other *wire.Standing) bool {
 	return len(other.GetRecoveries()) < len(s.own.Recoveries) && proto.Equal(other.GetHead(), plan.GetBase()) && hasTicket(plan, other.GetTicket())
 }
 
+// cameToNothing reports whether this member's generation has no block and no quorum, while some honest member has gone beyond its base in the one before.
+func (s *survey) cameToNothing() bool {
+	own := checkpoint.Generation(s.own.Recoveries)
+	if len(own) == 0 || s.own.Head.Height > own.BaseHeight() {
+		return false
+	}
+	stayed := s.names(func(other *wire.Standing) bool {
+		return other.GetHead().GetHeight() > own.BaseHeight() && own[:len(own)-1].Is(other.Recoveries)
+	})
+	return len(stayed) > identity.Faulty(len(s.roster.Members)) && len(s.names(s.willVote)) < s.quorum()
+}
+
+func (s *survey) willVote(other *wire.Standing) bool { return s.canVote(other) || s.isGoingOver(other) }
+
 // bottleneck returns the survey as it is of the members whom the ledger waits for. Just after a handover it needs
 // a quorum of the former ones for one more block, and then a quorum of the present ones. Count who can vote only on this.
 func (s *survey) bottleneck() *survey {
@@ -138,11 +152,10 @@ func (s *survey) bottleneck() *survey {
 // problem says why the ledger needs its operators, or is empty. Members that are merely down are not its business.
 func (s *survey) problem() string {
 	s = s.bottleneck()
-	votes := func(other *wire.Standing) bool { return s.canVote(other) || s.isGoingOver(other) }
 	var (
-		voters  = s.names(votes)
-		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !votes(other) && !s.isSilenced(other) })
-		silent  = s.names(func(other *wire.Standing) bool { return !votes(other) && s.isSilenced(other) })
+		voters  = s.names(s.willVote)
+		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !s.willVote(other) && !s.isSilenced(other) })
+		silent  = s.names(func(other *wire.Standing) bool { return !s.willVote(other) && s.isSilenced(other) })
 		away    = s.names(func(other *wire.Standing) bool { return other == nil })
 		begun   = s.names(func(other *wire.Standing) bool {
 			return other.GetHead().GetHeight() > 0 || len(other.GetRecoveries()) > 0
@@ -248,14 +261,10 @@ func (r *Recovery) review(ctx context.Context, s *survey) error {
 		return fmt.Errorf("the members hold different histories: %s are in a newer generation, whose operators gave up blocks that this member holds. "+
 			"Its data folder, at height %d, is kept as it is: move that aside, and start this member on an empty one; %s", list(gone), s.own.Head.Height, seeTheGuide)
 	}
-	// The members that its plan left out came back in time, and the generation before has gone on.
-	stayed := s.names(func(other *wire.Standing) bool {
-		own := r.Replica.Generation()
-		return len(own) > 0 && other.GetIntact() && other.Head.Height > own.BaseHeight() && own[:len(own)-1].Is(other.Recoveries)
-	})
-	if len(stayed) >= s.quorum() && s.own.Head.Height == r.Replica.Generation().BaseHeight() {
-		return fmt.Errorf("the recovery came to nothing, since %s have gone on without it. This member's data folder holds no block that they lack: "+
-			"move that aside, and start this member on an empty one; %s", list(stayed), seeTheGuide)
+	if s.cameToNothing() {
+		if err := r.goBack(ctx); err != nil {
+			return err
+		}
 	}
 	problem, ahead := s.problem(), r.askThoseAhead(ctx, s)
 	if slices.ContainsFunc(ahead, r.mayEnter) {
@@ -270,7 +279,7 @@ func (r *Recovery) review(ctx context.Context, s *survey) error {
 // askThoseAhead returns the answers of the peers that say that they are in a generation which this member can follow.
 func (r *Recovery) askThoseAhead(ctx context.Context, s *survey) (answers []*wire.LastVotes) {
 	for _, source := range r.Peers.Sources(s.roster) {
-		if !r.canFollow(s.standings[source.ID].GetRecoveries()) {
+		if other := s.standings[source.ID]; !r.canFollow(other.GetRecoveries(), other.GetHead().GetHeight()) {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, surveyTimeout)

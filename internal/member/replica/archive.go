@@ -76,8 +76,13 @@ func page(db *statedb.DB, from, to uint64) (blocks [][]byte, err error) {
 // Inherit copies every block that it lacks from a database that a restored one has replaced.
 // This member may have been the last to hold them.
 func (r *Replica) Inherit(ctx context.Context, earlier *statedb.DB) error {
-	held, err := heldIn(earlier)
+	held, noHead := heldIn(earlier)
+	its, noGeneration := GenerationIn(earlier)
+	err := errors.Join(noHead, noGeneration)
 	for _, s := range held {
+		if len(its) < len(r.generation) { // any later blocks of its own were given up
+			s = s.within(span{Last: markOf(r.generation[len(its)].Plan.Base)})
+		}
 		err = errors.Join(err, r.fill(s, func(from, to uint64) ([][]byte, error) {
 			blocks, err := page(earlier, from, to)
 			return blocks, errors.Join(err, ctx.Err())

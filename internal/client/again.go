@@ -11,19 +11,21 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A form is a file and its bins, as one version submitted a team's model.
-type form struct {
+// sentAs is a file and its bins, as one version submitted a team's model.
+type sentAs struct {
 	file []byte
 	bins *wire.Bins
 }
 
 // earlierForms returns the other forms that a consortium can hold of the same work, given the version under which it was founded.
-func earlierForms(founded uint32, today form, sources [][]byte) (forms []form) {
+func earlierForms(founded uint32, today sentAs, sources [][]byte) (forms []sentAs) {
 	parts := pairfile.Split(today.file)
 	if founded >= 3 || len(parts) != len(sources) || !proving.IsInteger(today.file) {
 		return nil
@@ -35,16 +37,16 @@ func earlierForms(founded uint32, today form, sources [][]byte) (forms []form) {
 	if bytes.Equal(file, today.file) {
 		return nil
 	}
-	forms = append(forms, form{file, today.bins})
+	forms = append(forms, sentAs{file, today.bins})
 	if founded <= 1 && len(parts) == 1 { // version 1 sent the ONNX file itself, and had no cuts
-		forms = append(forms, form{sources[0], &wire.Bins{Edges: today.bins.GetEdges(), Risks: today.bins.GetRisks()}})
+		forms = append(forms, sentAs{sources[0], &wire.Bins{Edges: today.bins.GetEdges(), Risks: today.bins.GetRisks()}})
 	}
 	return forms
 }
 
 // asSentBefore returns the form in which an earlier version saved the same work for the team, or else today's.
 // Members cannot tell that two forms are one model, since that takes the team's own file.
-func (c *Client) asSentBefore(ctx context.Context, key *identity.Key, challenge string, today form, sources [][]byte) (form, error) {
+func (c *Client) asSentBefore(ctx context.Context, key *identity.Key, challenge string, today sentAs, sources [][]byte) (sentAs, error) {
 	forms := earlierForms(c.trust.Genesis.Rules, today, sources)
 	if len(forms) == 0 {
 		return today, nil
@@ -60,7 +62,7 @@ func (c *Client) asSentBefore(ctx context.Context, key *identity.Key, challenge 
 	for _, old := range forms {
 		submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(old.file), Bins: old.bins}
 		for i, author := range slices.Concat([][]byte{key.Public()}, team.FormerKeys) {
-			id := ledger.SubmissionID(c.trust.ID, author, submission)
+			id := state.SubmissionID(c.trust.ID, author, submission)
 			t, err := lookUpFact(ctx, c, aboutSubmission(id), func(v *ledger.View) (*wire.Tally, error) { return v.Submission(id) })
 			if err == nil && (i == 0 || t.Dropped == nil) { // a new key may send again what was set aside
 				return old, nil
@@ -96,7 +98,7 @@ func (c *Client) withSameBoardBins(ctx context.Context, key *identity.Key, spec 
 		if err != nil {
 			return nil, err
 		}
-		saved, err := ledger.SubmissionOf(t)
+		saved, err := form.SubmissionOf(t)
 		if err != nil {
 			return nil, err
 		}
@@ -114,12 +116,12 @@ func boardBins(bins *wire.Bins) *wire.Bins {
 
 // areFinalBinsResized reports whether those for the final follow from fitted ones for the leaderboard.
 func areFinalBinsResized(spec *wire.ChallengeSpec, bins *wire.Bins) (resized bool) {
-	if bins.GetFinal() == nil || bins.Pair || ledger.CheckBins(spec, bins) != nil {
+	if bins.GetFinal() == nil || bins.Pair || form.CheckBins(spec, bins) != nil {
 		return false
 	}
-	board, _ := ledger.LayoutIn(spec, bins, false) // CheckBins has made both
-	final, _ := ledger.LayoutIn(spec, bins, true)
-	for head, t := range target.Tables(ledger.InPhase(spec, true).Targets) {
+	board, _ := form.LayoutIn(spec, bins, false) // CheckBins has made both
+	final, _ := form.LayoutIn(spec, bins, true)
+	for head, t := range target.Tables(form.InPhase(spec, true).Targets) {
 		if !t.HasBins() {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -20,7 +21,7 @@ func threeForms(spec *wire.ChallengeSpec, slope float32) (source, old, today []b
 	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{slope}))})
 	b.Output(b.Op("Sigmoid", []string{logit}), onnx.DataType_FLOAT, 1)
 	source = b.Model().Bytes()
-	spec.Scales, spec.Inference, spec.MaxProofCost = []*wire.Scale{{High: 100}}, wire.Inference_INFERENCE_REQUIRED, ledger.MaxProofCost
+	spec.Scales, spec.Inference, spec.MaxProofCost = []*wire.Scale{{High: 100}}, wire.Inference_INFERENCE_REQUIRED, form.MaxProofCost
 	m := must(prepare.Convert(spec, source))
 	integer := *m.Integer
 	copy(integer.Salt[:], wire.Digest("salt of an integer model", source))

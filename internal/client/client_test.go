@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -62,7 +63,7 @@ func newScene(t *testing.T) *scene {
 }
 
 func (s *scene) id(model int) []byte {
-	return ledger.SubmissionID(s.Trust.ID, s.team.Public(), &wire.Submission{Challenge: challenge, Model: wire.Hash(s.model(model))})
+	return state.SubmissionID(s.Trust.ID, s.team.Public(), &wire.Submission{Challenge: challenge, Model: wire.Hash(s.model(model))})
 }
 
 func (s *scene) score(model int) *client.Status {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -115,7 +115,7 @@ func TestAChoiceThatCountsIsNotCalledRefused(t *testing.T) {
 		})
 		err := cl.Choose(ctx, must(cl.TallyStatus(ctx, chosen)))
 		team := must(cl.Team(ctx, c.Key("ada").Public()))
-		if counts := ledger.Entered(ledger.EntrantOf(team, "sepsis")) == chosen; counts != getsIn || counts != (err == nil) {
+		if counts := state.Entered(state.EntrantOf(team, "sepsis")) == chosen; counts != getsIn || counts != (err == nil) {
 			t.Errorf("does the choice count? %t; the team is told: %v", counts, err)
 		}
 	}
@@ -166,7 +166,7 @@ func TestAModelWhoseSecondScoreWasCalledHostileCannotBeChosen(t *testing.T) {
 		}
 		c.PretendToPublish(number)
 		c.Accept(c.Working("h9"))
-		c.Pass(lt.SetAsideMotion(ledger.RescoreID(c.Tally(number).Id), wire.Grounds_GROUNDS_HOSTILE))
+		c.Pass(lt.SetAsideMotion(state.RescoreID(c.Tally(number).Id), wire.Grounds_GROUNDS_HOSTILE))
 		ctx, cl := t.Context(), answeredBy(t, c, c.Key("ada"), withholdingOn(c))
 		if err := cl.Choose(ctx, must(cl.TallyStatus(ctx, number))); wire.ReasonOf(err) != wire.Reason_REASON_SET_ASIDE {
 			t.Errorf("chosen before: %t; the team is told: %v", wasChosen, err)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -30,11 +32,11 @@ func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.Panel, err = v.Panel(ledger.FinalPanel(challenge))
+		f.Panel, err = v.Panel(form.FinalPanel(challenge))
 		if err != nil {
 			return nil, err
 		}
-		end, err := v.Board(ledger.FinalPanel(challenge))
+		end, err := v.Board(form.FinalPanel(challenge))
 		f.Published = int(end.GetRows())
 		return f, err
 	})
@@ -70,7 +72,7 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 		if err != nil {
 			return err
 		}
-		switch entrant := ledger.EntrantOf(team, submission.Challenge); {
+		switch entrant := state.EntrantOf(team, submission.Challenge); {
 		case entrant.GetAsked() != 0: // the next block takes it, unless that closes the challenge
 			wait.For(ctx, backoff(waits))
 		case entrant.GetChosen() != submission.Tally:
@@ -115,13 +117,13 @@ func (c *Client) stillCounts(ctx context.Context, chosen *Status) error {
 	if err != nil || status.KeptOut == wire.Grounds_GROUNDS_UNSPECIFIED {
 		return err
 	}
-	return ledger.WasSetAside(status.Tally, status.KeptOut)
+	return state.WasSetAside(status.Tally, status.KeptOut)
 }
 
 func (c *Client) askFor(ctx context.Context, submission *Status, revision uint32) error {
 	entry := &wire.Entry{Step: &wire.Entry_Choose{Choose: &wire.Choose{Submission: submission.ID, Revision: revision}}}
 	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: c.key.Public()}}, func(v *ledger.View) bool {
 		team, _ := v.Team(c.key.Public())
-		return ledger.EntrantOf(team, submission.Challenge).GetRevision() >= revision
+		return state.EntrantOf(team, submission.Challenge).GetRevision() >= revision
 	})
 }

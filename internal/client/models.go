@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -59,7 +60,7 @@ func (c *Client) IntegerModel(ctx context.Context, number uint64, file []byte) (
 	if err != nil {
 		return nil, nil, err
 	}
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -47,18 +48,18 @@ func (c *Client) openOutline(w *wire.StateProof, number uint64, id []byte) (*out
 		return nil, err
 	}
 	at := w.Certificate.Checkpoint
-	state, err := merkle.VerifyOutline(merkle.Hash(at.Root), w.Proof)
+	stored, err := merkle.VerifyOutline(merkle.Hash(at.Root), w.Proof)
 	if err != nil {
 		return nil, err
 	}
-	view := ledger.NewView(at, state)
+	view := ledger.NewView(at, stored)
 	t, _ := view.Tally(number)
-	isForeign := func(key []byte) bool { return ledger.EnrolledOn(string(key)) != t.Panel }
-	if t == nil || !bytes.Equal(t.Id, id) || slices.ContainsFunc(state.Keys, isForeign) {
+	isForeign := func(key []byte) bool { return state.EnrolledOn(string(key)) != t.Panel }
+	if t == nil || !bytes.Equal(t.Id, id) || slices.ContainsFunc(stored.Keys, isForeign) {
 		return nil, errAnotherReceipt
 	}
-	size, err := receipt.PanelBytes(view, t)
-	return &outline{state, w.Certificate, t, size > c.ordinaryPanel}, err
+	size, err := receipt.PanelBytes(view.View, t)
+	return &outline{stored, w.Certificate, t, size > c.ordinaryPanel}, err
 }
 
 // fill returns the whole state proof. It fetches only the records that no earlier one had.

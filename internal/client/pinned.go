@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/invitation"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -56,7 +56,7 @@ func FetchTrust(ctx context.Context, code *invitation.Code, routes link.Routes) 
 func fetchPinned(ctx context.Context, l *link.Link, pin []byte) (*wire.Genesis, error) {
 	ctx, cancel := context.WithTimeout(ctx, trustPatience)
 	defer cancel()
-	api := wireconnect.NewPublicServiceClient(link.Capped{Link: l, Bytes: ledger.MaxEntryBytes}, l.URL, link.Calling(ledger.MaxEntryBytes))
+	api := wireconnect.NewPublicServiceClient(link.Capped{Link: l, Bytes: form.MaxEntryBytes}, l.URL, link.Calling(form.MaxEntryBytes))
 	file, err := api.GetTrust(ctx, &wire.TrustRequest{Hash: pin})
 	if err != nil {
 		return nil, err

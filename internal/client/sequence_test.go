@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/invitation"
@@ -148,7 +149,7 @@ func withdrawing(motion *wire.Motion) call {
 
 func settingPolicy(policy *wire.Policy) call {
 	return func(ctx context.Context, cl *client.Client) error {
-		return cl.SetPolicy(ctx, "h0", ledger.TrainingPanel("sepsis"), policy)
+		return cl.SetPolicy(ctx, "h0", form.TrainingPanel("sepsis"), policy)
 	}
 }
 
@@ -306,7 +307,7 @@ func TestAModelWithItsScoresOwnBinsCountsOnce(t *testing.T) {
 	with := func(final *wire.Bins) *wire.Bins {
 		return &wire.Bins{Edges: []float32{0.5}, Risks: []float32{0.2, 0.8}, Final: final}
 	}
-	resized := must(ledger.LayoutWith(spec, with(nil))).Binning[0].Resized(target.Tables(ledger.InPhase(spec, true).Targets)[0])
+	resized := must(form.LayoutWith(spec, with(nil))).Binning[0].Resized(target.Tables(form.InPhase(spec, true).Targets)[0])
 	for i, test := range []struct {
 		final *wire.Bins
 		want  uint64

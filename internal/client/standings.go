@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -39,7 +40,7 @@ func (c *Client) standings(ctx context.Context, view *ledger.View, challenge str
 	if err != nil {
 		return nil, err
 	}
-	panel, err := view.Panel(ledger.TestPanel(challenge))
+	panel, err := view.Panel(form.TestPanel(challenge))
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +67,7 @@ func (c *Client) standings(ctx context.Context, view *ledger.View, challenge str
 		}
 		var scores []*score.Score
 		for _, row := range board.RowsOf(ranking) {
-			s, err := board.ScoreIn(ledger.NewView(at, state), challenge, row, func(row *wire.Row) (*score.Score, error) { return score.Of(admitted.Spec, panel, row) }, scores)
+			s, err := board.ScoreIn(ledger.NewView(at, state).View, challenge, row, func(row *wire.Row) (*score.Score, error) { return score.Of(admitted.Spec, panel, row) }, scores)
 			if err != nil {
 				return nil, err
 			}

@@ -12,6 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -79,7 +81,7 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	if err != nil {
 		return nil, err
 	}
-	if terms.Inference == wire.Inference_INFERENCE_OFF && !ledger.HasFinalBins(terms) {
+	if terms.Inference == wire.Inference_INFERENCE_OFF && !form.HasFinalBins(terms) {
 		return c.Send(ctx, team, challenge, model, bins, title)
 	}
 	// What the members would refuse is sent as it is, since theirs is the verdict that counts.
@@ -104,10 +106,10 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 	if err := errors.Join(identity.CheckName(challenge), ledger.CheckTitle(title)); err != nil {
 		return nil, err
 	}
-	if len(model) > ledger.MaxModelBytes {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", ledger.MaxModelBytes)
+	if len(model) > form.MaxModelBytes {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: no challenge allows more than %d bytes", form.MaxModelBytes)
 	}
-	sent, err := c.asSentBefore(ctx, team, challenge, form{model, bins}, sources)
+	sent, err := c.asSentBefore(ctx, team, challenge, sentAs{model, bins}, sources)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +123,7 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 
 func (c *Client) sendAsItIs(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
 	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(model), ModelBytes: uint32(len(model)), Bins: bins, Title: title, Day: ledger.Day(time.Now().UnixMilli())}
-	id := ledger.SubmissionID(c.trust.ID, team.Public(), submission)
+	id := state.SubmissionID(c.trust.ID, team.Public(), submission)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Nothing that is signed needs a confirmed read, so this can go on meanwhile.
@@ -308,18 +310,18 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Previous:     t.Previous,
 		KeptOut:      s.KeptOut,
 		at:           markOf(v.At()),
-		dropped:      ledger.WasDropped(t),
+		dropped:      state.WasDropped(t),
 		cohort:       t.Seal.GetCohort(),
 		sealed:       t.Seal.GetReports(),
 		counts:       t.Result.GetCounts(),
 	}
-	if entrant := ledger.EntrantOf(s.Team, s.Spec.Name); entrant.GetChosen() == 0 {
-		status.Entrant = ledger.Entered(entrant)
+	if entrant := state.EntrantOf(s.Team, s.Spec.Name); entrant.GetChosen() == 0 {
+		status.Entrant = state.Entered(entrant)
 	}
 	if s.Stage != ledger.Published {
 		return status, nil
 	}
-	row, err := ledger.RowOf(t)
+	row, err := state.RowOf(t)
 	if err != nil {
 		return nil, err
 	}

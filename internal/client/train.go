@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
@@ -48,7 +49,7 @@ func jobOf(s *ledger.JobStatus) *Job {
 	j := &Job{
 		ID: job.Id, Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
 		Hospitals: len(job.Seats), Rounds: max(job.Finished, 1) - 1, Planned: job.Spec.Rounds, HasWeights: job.Finished > 0,
-		Round: s.Latest.Tally.Round, Started: time.UnixMilli(job.Started.TimeMs).UTC(), Stopped: ledger.WhyStopped(job),
+		Round: s.Latest.Tally.Round, Started: time.UnixMilli(job.Started.TimeMs).UTC(), Stopped: state.WhyStopped(job),
 	}
 	if job.Ended != nil {
 		j.Ended = time.UnixMilli(job.Ended.TimeMs).UTC()
@@ -72,12 +73,12 @@ func (c *Client) Train(ctx context.Context, spec *wire.JobSpec) (*Job, error) {
 	}
 	if bytes.Equal(team.GetCard().GetKey(), c.key.Public()) {
 		for _, key := range team.FormerKeys {
-			if job, err := c.Job(ctx, ledger.JobID(c.trust.ID, key, spec)); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+			if job, err := c.Job(ctx, state.JobID(c.trust.ID, key, spec)); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
 				return job, err
 			}
 		}
 	}
-	id := ledger.JobID(c.trust.ID, c.key.Public(), spec)
+	id := state.JobID(c.trust.ID, c.key.Public(), spec)
 	err = c.enact(ctx, &wire.Entry{Step: &wire.Entry_Train{Train: spec}}, aboutJob(id), func(v *ledger.View) bool {
 		job, _ := v.Job(id)
 		return job != nil
@@ -92,7 +93,7 @@ func (c *Client) Train(ctx context.Context, spec *wire.JobSpec) (*Job, error) {
 func (c *Client) StopJob(ctx context.Context, id []byte) error {
 	return c.enact(ctx, &wire.Entry{Step: &wire.Entry_Stop{Stop: &wire.Stop{Job: id}}}, aboutJob(id), func(v *ledger.View) bool {
 		job, _ := v.Job(id)
-		return job.GetEnded() != nil || ledger.WhyStopped(job) != ""
+		return job.GetEnded() != nil || state.WhyStopped(job) != ""
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -26,8 +27,8 @@ func clientOf(t *testing.T, c *lt.Consortium, sent *atomic.Int64) (*client.Clien
 	tree := merkle.New(c.Store)
 	keys, r := merkle.NewRecorder(tree), c.Receipt(1)
 	r.Reports = nil
-	must(receipt.Read(ledger.NewView(c.At, keys), 1))
-	r.StateProof.Proof = must(tree.Outline(keys.Keys(), func(key string) bool { return ledger.EnrolledOn(key) != "" }))
+	must(receipt.Read(ledger.NewView(c.At, keys).View, 1))
+	r.StateProof.Proof = must(tree.Outline(keys.Keys(), func(key string) bool { return state.EnrolledOn(key) != "" }))
 	routes := link.Routes{API: map[string]string{}}
 	for _, member := range c.Everyone() {
 		server := link.NewServer(c.Member(member), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -66,12 +67,12 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 }
 
 func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, error) {
-	form, err := r.readForm(ctx, submissionID)
+	f, err := r.readForm(ctx, submissionID)
 	if err != nil {
 		return nil, err
 	}
-	t := form.Tally
-	place := slices.Index(t.GetSeal().GetCohort(), form.Enrolment.Seat)
+	t := f.Tally
+	place := slices.Index(t.GetSeal().GetCohort(), f.Enrolment.Seat)
 	if place < 0 {
 		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", r.site.Name)
 	}
@@ -90,35 +91,35 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	if err != nil {
 		return nil, err
 	}
-	set, withdrawn, err := r.enrolledSet(ctx, form)
+	set, withdrawn, err := r.enrolledSet(ctx, f)
 	if err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(kept.Withdrawn, func(place int) bool { return !slices.Contains(withdrawn, place) }) {
 		return nil, fmt.Errorf("%w: it left out a patient who is not listed as withdrawn", ErrNotTrue)
 	}
-	results, err := r.recount(ctx, set, form, model)
+	results, err := r.recount(ctx, set, f, model)
 	if err != nil {
 		return nil, err
 	}
-	counts, err := set.Without(form, results, kept.Withdrawn, false)
+	counts, err := set.Without(f, results, kept.Withdrawn, false)
 	if err != nil {
 		return nil, err
 	}
-	layout := ledger.ShapeOf(form.Spec, t)
+	layout := form.ShapeOf(f.Spec, t)
 	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
-	counts = form.Plaintext(counts, form.Noise(set.NoiseKey(t), counts))
-	if err := checkReport(form, blob, kept, counts); err != nil {
+	counts = f.Plaintext(counts, f.Noise(set.NoiseKey(t), counts))
+	if err := checkReport(f, blob, kept, counts); err != nil {
 		return nil, err
 	}
 	return &Finding{
-		Challenge: form.Spec.Name, Team: t.Team, Tally: t.Number,
+		Challenge: f.Spec.Name, Team: t.Team, Tally: t.Number,
 		Model: fmt.Sprintf("%x", wire.Hash(model)), Report: fmt.Sprintf("%x", hash),
-		Records: form.Enrolment.Records, Withdrawn: len(kept.Withdrawn), Ciphertexts: len(counts), Lanes: lanes,
+		Records: f.Enrolment.Records, Withdrawn: len(kept.Withdrawn), Ciphertexts: len(counts), Lanes: lanes,
 	}, nil
 }
 
-func (r *recounter) readForm(ctx context.Context, submissionID []byte) (*ledger.Form, error) {
+func (r *recounter) readForm(ctx context.Context, submissionID []byte) (*form.Form, error) {
 	view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_Submission{Submission: submissionID}})
 	if err != nil {
 		return nil, err
@@ -174,7 +175,7 @@ func (r *recounter) close() {
 	r.site.Close()
 }
 
-func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) (*recordset.Results, error) {
+func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *form.Form, file []byte) (*recordset.Results, error) {
 	if form.Tally.Proof != nil {
 		return r.prover.Count(ctx, set, form, file)
 	}
@@ -186,7 +187,7 @@ func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledge
 }
 
 // enrolledSet returns the records, and the places of the patients who have withdrawn by now.
-func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordset.Set, []int, error) {
+func (r *recounter) enrolledSet(ctx context.Context, form *form.Form) (*recordset.Set, []int, error) {
 	set, err := r.load(ctx, form)
 	if err != nil {
 		return nil, nil, err
@@ -195,7 +196,7 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 	return set, set.PlacesOf(withdrawn), err
 }
 
-func (r *recounter) load(ctx context.Context, form *ledger.Form) (*recordset.Set, error) {
+func (r *recounter) load(ctx context.Context, form *form.Form) (*recordset.Set, error) {
 	panel := form.Tally.Panel
 	listed, err := settings.Listings(r.cfg.Joined())
 	if err != nil {
@@ -230,7 +231,7 @@ func (r *recounter) load(ctx context.Context, form *ledger.Form) (*recordset.Set
 
 // checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,
 // so no audit record can make a false report pass. The audit record's own counts only explain a failure.
-func checkReport(form *ledger.Form, blob []byte, kept *auditlog.Record, counts []uint64) error {
+func checkReport(form *form.Form, blob []byte, kept *auditlog.Record, counts []uint64) error {
 	report, author, err := identity.Parse[wire.Report](form.Consortium, blob)
 	if err != nil {
 		return err

@@ -15,27 +15,27 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // enrolled returns the form that the ledger would give for a tally, once it had checked set's enrolment.
-func enrolled(set *recordset.Set) *ledger.Form {
+func enrolled(set *recordset.Set) *form.Form {
 	key := tallytest.New(4, 3).Key
 	enrol := lt.Must(set.Enrolment(key, 0, 2))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records}
-	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, enrol.Panel, set.Spec, e)), enrol.ClassCounts)) {
+	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, enrol.Panel, set.Spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
 	t := &wire.Tally{Number: 1, Id: wire.Hash(nil), Panel: enrol.Panel}
 	t.Submission = &wire.Signed{Payload: wire.Encode(&wire.Submission{Bins: new(wire.Bins)})}
-	return &ledger.Form{Consortium: ht.Consortium, Tally: t, Spec: set.Spec, Enrolment: e, Key: key}
+	return &form.Form{Consortium: ht.Consortium, Tally: t, Spec: set.Spec, Enrolment: e, Key: key}
 }
 
 // reportOf returns a report that members would accept, whether or not it is true.
-func reportOf(t *testing.T, set *recordset.Set, form *ledger.Form, counts []uint64) ([]byte, *auditlog.Record) {
+func reportOf(t *testing.T, set *recordset.Set, form *form.Form, counts []uint64) ([]byte, *auditlog.Record) {
 	t.Helper()
 	var seed [auditlog.SeedSize]byte
 	rand.Read(seed[:])

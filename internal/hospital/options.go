@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // An Option is for programs that wrap a hospital, such as tests. No setting leads to one.
@@ -26,7 +26,7 @@ func WithFalseResults(falsify worker.Falsifier) Option {
 }
 
 // WithNoise lets change alter the noise that the hospital has drawn for a report.
-func WithNoise(change func(form *ledger.Form, noise []uint64)) Option {
+func WithNoise(change func(form *form.Form, noise []uint64)) Option {
 	return func(o *options) { o.hooks.Noise = change }
 }
 

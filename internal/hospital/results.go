@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -51,16 +51,16 @@ func OwnResults(ctx context.Context, cfg *settings.Config, submissionIDs [][]byt
 }
 
 func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnResult, error) {
-	form, err := r.readForm(ctx, submissionID)
+	f, err := r.readForm(ctx, submissionID)
 	if err != nil {
 		return nil, err
 	}
-	t := form.Tally
+	t := f.Tally
 	// A hospital that knew how the finalists fare on its records could choose whether to be in their cohort.
 	if t.Entered != 0 && t.Result == nil {
-		return nil, fmt.Errorf("the final of %s is blind until its scores are published; see \"tallyboard final show\"", form.Spec.Name)
+		return nil, fmt.Errorf("the final of %s is blind until its scores are published; see \"tallyboard final show\"", f.Spec.Name)
 	}
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err != nil {
 		return nil, err
 	}
@@ -68,21 +68,21 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 	if err != nil {
 		return nil, err
 	}
-	set, withdrawn, err := r.enrolledSet(ctx, form)
+	set, withdrawn, err := r.enrolledSet(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	results, err := r.recount(ctx, set, form, file)
+	results, err := r.recount(ctx, set, f, file)
 	if err != nil {
 		return nil, err
 	}
-	counts, err := set.Without(form, results, withdrawn, true)
+	counts, err := set.Without(f, results, withdrawn, true)
 	if err != nil {
 		return nil, err
 	}
-	exact := withoutNoise(ledger.InPhase(form.Spec, t.Entered != 0))
-	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.site.Name, Records: form.Enrolment.Records - uint64(len(withdrawn))}}}
-	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Entered: t.Entered, Figures: t.Figures, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:ledger.ShapeOf(exact, t).Decrypted()]})
+	exact := withoutNoise(form.InPhase(f.Spec, t.Entered != 0))
+	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.site.Name, Records: f.Enrolment.Records - uint64(len(withdrawn))}}}
+	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Entered: t.Entered, Figures: t.Figures, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:form.ShapeOf(exact, t).Decrypted()]})
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -15,7 +16,7 @@ func awayFromAScore() (*stage, time.Duration) {
 	number := s.saveWithout(10, 9)
 	s.wait(time.Minute, s.sealed(number))
 	s.PretendToPublish(number)
-	return s, time.Duration(ledger.LastingMs(s.status(number).Spec)) * time.Millisecond
+	return s, time.Duration(form.LastingMs(s.status(number).Spec)) * time.Millisecond
 }
 
 func (s *stage) hasGone() bool { return len(lt.Must(s.View().Panel("sepsis/test")).Gone) > 0 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -25,7 +27,7 @@ type Allowance struct {
 
 // Allowance returns that of the team with a name, on a day.
 func (v *View) Allowance(name, challenge string, day uint32) (a Allowance, err error) {
-	defer catch(&err)
+	defer state.Catch(&err)
 	team, err := v.TeamNamed(name)
 	if err != nil {
 		return a, err
@@ -34,7 +36,7 @@ func (v *View) Allowance(name, challenge string, day uint32) (a Allowance, err e
 	if err != nil {
 		return a, err
 	}
-	if party := parties.must(v, bytesID(team.Card.Key)); party.Revoked {
+	if party := state.Parties.Must(v, state.BytesID(team.Card.Key)); party.Revoked {
 		return RevokedAllowance(party, day), nil
 	}
 	refusal := cmp.Or(mayEnter(team, admitted), v.checkScorable(challenge), v.checkApproved(team, admitted))
@@ -83,15 +85,15 @@ type Suspension struct {
 
 // Suspension says whether revocations have ended the scoring of a challenge.
 func (v *View) Suspension(name string) (_ Suspension, err error) {
-	defer catch(&err)
+	defer state.Catch(&err)
 	challenge, err := v.Challenge(name)
 	if err != nil || PhaseOf(challenge) != Open {
 		return Suspension{}, err
 	}
 	if v.checkScorable(name) != nil {
-		return Suspension{v.errNoCohortLeft(TestPanel(name)).Error(), true}, nil
+		return Suspension{v.errNoCohortLeft(form.TestPanel(name)).Error(), true}, nil
 	}
-	if panel := panels.must(v, TestPanel(name)); len(panel.Revoked) > 0 && len(panel.Cells) == 0 {
+	if panel := state.Panels.Must(v, form.TestPanel(name)); len(panel.Revoked) > 0 && len(panel.Cells) == 0 {
 		return Suspension{Why: "without its revoked hospitals it has too few for a score, so submissions wait until more have enrolled"}, nil
 	}
 	return Suspension{}, nil

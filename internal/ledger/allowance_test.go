@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -30,7 +31,7 @@ func TestAnAllowanceIsWhatTheLedgerThenSaves(t *testing.T) {
 		"a revoked key":      {3, "ada", renounce("ada"), 0, "has been revoked"},
 		"a revoked hospital": {3, "ada", renounce("h0"), 0, "no score can come"},
 		"no approval": {3, "bob", func(c *lt.Consortium) {
-			consent := &wire.Consent{Panel: ledger.TestPanel("flu"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}
+			consent := &wire.Consent{Panel: form.TestPanel("flu"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}
 			c.Accept(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Consent{Consent: consent}}))
 		}, 0, "needs the approval of the hospital h0"},
 	} {

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,7 +20,7 @@ const maxAmendments = 32
 func (s *step) considerAmendment(a *wire.Amendment) (func(), error) {
 	challenge, err := s.Challenge(a.GetChallenge())
 	if err != nil {
-		return nil, rethrow(err)
+		return nil, state.Rethrow(err)
 	}
 	if challenge.Closed {
 		return nil, mustBeOpen(challenge)
@@ -61,22 +63,14 @@ func Amended(old *wire.ChallengeSpec, a *wire.Amendment) (*wire.ChallengeSpec, e
 	if (a.MaxModelBytes != 0 && a.MaxModelBytes < old.MaxModelBytes) || (a.MaxModelCost != 0 && a.MaxModelCost < old.MaxModelCost) {
 		return refuse("a limit can only be raised, since models that are saved must still be scored")
 	}
-	if a.MaxModelBytes > max(old.MaxModelBytes, UsualModelBytes) {
+	if a.MaxModelBytes > max(old.MaxModelBytes, form.UsualModelBytes) {
 		return refuse("its hospitals have not agreed to models of over 128 MiB, or over its present limit")
 	}
 	spec.MaxModelBytes, spec.MaxModelCost = max(old.MaxModelBytes, a.MaxModelBytes), max(old.MaxModelCost, a.MaxModelCost)
 	if proto.Equal(spec, old) && !a.Withdraw {
 		return refuse("nothing would change")
 	}
-	return spec, CheckAdmittedSpec(spec)
-}
-
-// SameButForAmendments reports whether two specs agree in all that no amendment can change.
-func SameButForAmendments(a, b *wire.ChallengeSpec) bool {
-	b = proto.CloneOf(b)
-	b.Title, b.Description, b.Contact = a.Title, a.Description, a.Contact
-	b.ClosesMs, b.EarlierClosesMs, b.MaxModelBytes, b.MaxModelCost = a.ClosesMs, a.EarlierClosesMs, a.MaxModelBytes, a.MaxModelCost
-	return proto.Equal(a, b)
+	return spec, form.CheckAdmittedSpec(spec)
 }
 
 // reschedule moves a challenge's appointment to its new close, or drops it if the challenge is withdrawn.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -13,7 +14,7 @@ import (
 func TestAHospitalThatWaitsForACellRunsNoModelOfATeamThatItRefused(t *testing.T) {
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), append(equalSets(5, 100), 5000), "ada")
-	nobody := &wire.Consent{Panel: ledger.TestPanel("sepsis"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}
+	nobody := &wire.Consent{Panel: form.TestPanel("sepsis"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}
 	c.Accept(c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: nobody}}))
 	if _, err := c.View().CheckSubmission(c.Submission("ada", "sepsis", "1", ledger.Day(c.At.TimeMs))); wire.ReasonOf(err) == wire.Reason_REASON_NOT_ALLOWED {
 		return
@@ -23,12 +24,12 @@ func TestAHospitalThatWaitsForACellRunsNoModelOfATeamThatItRefused(t *testing.T)
 		c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
 		c.Accept(c.Enrol(lt.HospitalName(seat), "sepsis", 5000, 0))
 	}
-	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), ledger.TestPanel("sepsis")); slices.Contains(duty.Owed, number) {
+	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), form.TestPanel("sepsis")); slices.Contains(duty.Owed, number) {
 		t.Error("the hospital owes a report to a team that joined against its refusal")
 	}
 	approving := &wire.Consent{Panel: nobody.Panel, Revision: 2, Policy: &wire.Policy{RequiresApproval: true, Teams: []string{"ada"}}}
 	c.Accept(c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: approving}}))
-	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), ledger.TestPanel("sepsis")); !slices.Contains(duty.Owed, number) {
+	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), form.TestPanel("sepsis")); !slices.Contains(duty.Owed, number) {
 		t.Error("the hospital has approved the team, and is still left out")
 	}
 }

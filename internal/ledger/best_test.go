@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -63,16 +65,16 @@ func (r *race) settle() {
 }
 
 func (r *race) publish(t *wire.Tally) {
-	status, row := r.status(t.Number), lt.Must(ledger.RowOf(t))
+	status, row := r.status(t.Number), lt.Must(state.RowOf(t))
 	var right, half uint64
 	for _, seat := range t.Seal.Cohort {
 		right, half = right+500+r.ease[seat]+r.skill[cmp.Or(t.Rescores, t.Number)], half+racePatients/2
 	}
 	row.Counts = []uint64{right, half - right, half - right, right}
-	d := &wire.Decryption{Tally: t.Number, Counts: row.Counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(lt.Must(r.View().Terms(t)).Key)}
+	d := &wire.Decryption{Tally: t.Number, Counts: row.Counts, ShareSet: wire.Hash(nil), Sharing: form.Sharing(lt.Must(r.View().Terms(t)).Key)}
 	d.Merit = board.Merit(lt.Must(score.Of(status.Spec, status.Panel, row)), "accuracy")
 	r.Accept(r.Vouches(r.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{d}})...)
-	r.scores = append(r.scores, lt.Must(score.Of(status.Spec, status.Panel, lt.Must(ledger.RowOf(r.Tally(t.Number))))))
+	r.scores = append(r.scores, lt.Must(score.Of(status.Spec, status.Panel, lt.Must(state.RowOf(r.Tally(t.Number))))))
 }
 
 // comeBack brings back the hospitals that are away.
@@ -146,7 +148,7 @@ func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 		},
 		"its second score is set aside": func(r *race, first uint64) {
 			r.Accept(r.Working("h9"))
-			r.Pass(lt.SetAsideMotion(ledger.RescoreID(r.Tally(first).Id), wire.Grounds_GROUNDS_REQUESTED))
+			r.Pass(lt.SetAsideMotion(state.RescoreID(r.Tally(first).Id), wire.Grounds_GROUNDS_REQUESTED))
 		},
 	} {
 		r := newRace(make([]uint64, 10))
@@ -286,7 +288,7 @@ func TestASetAsideReachesWhatCameOfItsSubmission(t *testing.T) {
 		for _, early := range []bool{false, test.named != "finalist"} {
 			s := newStage(10, func(spec *wire.ChallengeSpec) { closesInAnHour(spec); spec.FinalPatienceMs = spec.StallMs })
 			first := s.Tally(s.saveWithout(10, 9))
-			named, other := first.Id, ledger.FinalistID(first.Id)
+			named, other := first.Id, state.FinalistID(first.Id)
 			switch test.named {
 			case "finalist":
 				named, other = other, named
@@ -294,7 +296,7 @@ func TestASetAsideReachesWhatCameOfItsSubmission(t *testing.T) {
 				s.wait(time.Minute, s.sealed(first.Number))
 				s.PretendToPublish(first.Number)
 				s.Accept(s.Working("h9"))
-				named = ledger.RescoreID(first.Id)
+				named = state.RescoreID(first.Id)
 			}
 			if !early {
 				s.close()
@@ -344,10 +346,10 @@ func TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile(t *testing.T) {
 	s.wait(time.Minute, s.sealed(adas))
 	s.PretendToPublish(adas)
 	s.close()
-	s.Pass(lt.SetAsideMotion(ledger.FinalistID(s.Tally(adas).Id), wire.Grounds_GROUNDS_HOSTILE))
+	s.Pass(lt.SetAsideMotion(state.FinalistID(s.Tally(adas).Id), wire.Grounds_GROUNDS_HOSTILE))
 	s.Rest((6 * time.Minute).Milliseconds())
 	s.serve(nil, firstSeats(9)...)
-	if again, err := s.View().Submission(ledger.RescoreID(s.Tally(bobs).Id)); err != nil || !again.Seal.GetAfterResult() {
+	if again, err := s.View().Submission(state.RescoreID(s.Tally(bobs).Id)); err != nil || !again.Seal.GetAfterResult() {
 		t.Errorf("bob's second score is missing or can move the board: %v", err)
 	}
 	if named := s.status(bobs).RescoredAs; named != 0 {

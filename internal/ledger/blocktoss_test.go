@@ -5,21 +5,21 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 var someResults, otherResults = wire.Hash([]byte("some")), wire.Hash([]byte("other"))
 
-func formsOn(c *lt.Consortium, t *wire.Tally, seats ...uint32) (forms []*ledger.Form) {
+func formsOn(c *lt.Consortium, t *wire.Tally, seats ...uint32) (forms []*form.Form) {
 	for _, seat := range seats {
 		forms = append(forms, lt.Must(c.View().Form(t, lt.HospitalName(seat))))
 	}
 	return forms
 }
 
-func commitmentsOf(c *lt.Consortium, digest []byte, forms ...*ledger.Form) []byte {
+func commitmentsOf(c *lt.Consortium, digest []byte, forms ...*form.Form) []byte {
 	vouch := new(wire.Vouch)
 	for _, f := range forms {
 		vouch.Commitments = append(vouch.Commitments, f.Commit(c.Key(lt.HospitalName(f.Enrolment.Seat)), digest))

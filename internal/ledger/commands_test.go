@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -140,7 +141,7 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 	case "empty": // an entry with no step
 		return [][]byte{s.Entry("m0", new(wire.Entry))}
 	case "huge":
-		return [][]byte{s.Vouch(0, &wire.Vouch{Shared: make([]uint64, ledger.MaxEntryBytes)})}
+		return [][]byte{s.Vouch(0, &wire.Vouch{Shared: make([]uint64, form.MaxEntryBytes)})}
 	case "deal", "ready": // MEMBERS: each sends what is due
 		return who(s.Dealing)
 	case "cheat": // MEMBERS: deals with bad shares

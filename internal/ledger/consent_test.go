@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestRecordsAndTheirPolicyAreTakenTogetherOrNotAtAll(t *testing.T) {
-	c, panel := lt.New(4), ledger.TestPanel("sepsis")
+	c, panel := lt.New(4), form.TestPanel("sepsis")
 	c.Launch(c.Spec("sepsis"), equalSets(4, 100), "ada", "bob")
 	c.Pass(c.HospitalMotion("h4"))
 	entry := func(change func(*wire.Enrol)) []byte {
@@ -22,7 +23,7 @@ func TestRecordsAndTheirPolicyAreTakenTogetherOrNotAtAll(t *testing.T) {
 		change func(*wire.Enrol)
 		reason wire.Reason
 	}{
-		"another panel":  {func(e *wire.Enrol) { e.Consent.Panel = ledger.TrainingPanel("sepsis") }, wire.Reason_REASON_MALFORMED},
+		"another panel":  {func(e *wire.Enrol) { e.Consent.Panel = form.TrainingPanel("sepsis") }, wire.Reason_REASON_MALFORMED},
 		"a later policy": {func(e *wire.Enrol) { e.Consent.Revision = 2 }, wire.Reason_REASON_REPLAYED},
 		"a bad name":     {func(e *wire.Enrol) { e.Consent.Policy.Teams[0] = "No name" }, wire.Reason_REASON_MALFORMED},
 		"a bad proof":    {func(e *wire.Enrol) { e.Records++ }, wire.Reason_REASON_BAD_PROOF},

@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -16,29 +18,29 @@ import (
 var deadlines = map[protoreflect.Name]func(v *View, author []byte, entry *wire.Entry) []int64{
 	"approve": func(v *View, _ []byte, e *wire.Entry) []int64 { return v.deadlinesOfMotion(e.GetApprove().GetMotion()) },
 	"train": func(v *View, _ []byte, e *wire.Entry) []int64 {
-		return append(v.closeOf(e.GetTrain().GetChallenge()), DayEnd(Day(v.at.TimeMs)).UnixMilli())
+		return append(v.closeOf(e.GetTrain().GetChallenge()), DayEnd(Day(v.At().TimeMs)).UnixMilli())
 	},
 	"choose": func(v *View, _ []byte, e *wire.Entry) []int64 {
 		t, err := v.Submission(e.GetChoose().GetSubmission())
-		if rethrow(err) != nil {
+		if state.Rethrow(err) != nil {
 			return nil
 		}
-		return v.closeOf(ChallengeOf(t.Panel))
+		return v.closeOf(form.ChallengeOf(t.Panel))
 	},
 	"enrol": func(v *View, _ []byte, e *wire.Entry) []int64 {
 		if panel := e.GetEnrol().GetPanel(); isFinal(panel) {
-			return v.closeOf(ChallengeOf(panel))
+			return v.closeOf(form.ChallengeOf(panel))
 		}
 		return nil
 	},
 	"shortlist": func(v *View, _ []byte, e *wire.Entry) []int64 {
-		if challenge := challenges.get(v, e.GetShortlist().GetChallenge()); challenge != nil {
+		if challenge := state.Challenges.Get(v, e.GetShortlist().GetChallenge()); challenge != nil {
 			return []int64{ShortlistDueMs(challenge.Spec)}
 		}
 		return nil
 	},
 	"redeem": func(v *View, author []byte, _ *wire.Entry) []int64 {
-		return []int64{codes.get(v, bytesID(author)).GetExpiresMs() + 1}
+		return []int64{state.Codes.Get(v, state.BytesID(author)).GetExpiresMs() + 1}
 	},
 }
 
@@ -56,7 +58,7 @@ func MayHaveDeadlines(payload []byte) bool {
 
 // Deadlines returns the times from which the rules would judge a signed entry otherwise. One of 0 is none.
 func (v *View) Deadlines(data []byte) (_ []int64, err error) {
-	defer catch(&err)
+	defer state.Catch(&err)
 	signed, _ := wire.Decode[wire.Signed](data)
 	entry, _ := wire.Decode[wire.Entry](signed.GetPayload()) // the rules refuse a malformed one at any time
 	step := entry.ProtoReflect().WhichOneof(entrySteps)
@@ -67,11 +69,11 @@ func (v *View) Deadlines(data []byte) (_ []int64, err error) {
 }
 
 func (v *View) closeOf(challenge string) []int64 {
-	return []int64{challenges.get(v, challenge).GetSpec().GetClosesMs()}
+	return []int64{state.Challenges.Get(v, challenge).GetSpec().GetClosesMs()}
 }
 
 func (v *View) deadlinesOfMotion(motion *wire.Motion) (timesMs []int64) {
-	for _, approvedMs := range ballots.get(v, bytesID(MotionID(motion))).GetApprovedMs() {
+	for _, approvedMs := range state.Ballots.Get(v, state.BytesID(MotionID(motion))).GetApprovedMs() {
 		timesMs = append(timesMs, approvedMs+approvalLifeMs+1)
 	}
 	if spec := motion.GetAdmitChallenge(); spec != nil {

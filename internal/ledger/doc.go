@@ -10,8 +10,8 @@
 // No entry can make Apply fail or panic. One that breaks a rule is refused, and changes nothing.
 // An error from Apply means that the store is broken or the block takes other rules than this program's, and the member must stop.
 //
-// A [View] reads the state. Members read their whole store through one. Clients, hospitals and
-// the receipt verifier read the part that a state proof proves, with the same code.
+// A [View] reads the state, and says what the rules make of it. Members read their whole store through one. Clients and
+// hospitals read the part that a state proof proves, with the same code. Checking a receipt takes only packages state and form.
 //
 // # The life of a tally
 //
@@ -44,8 +44,10 @@
 // # The area
 //
 // The area may import areas host, crypto and protocol, and does no I/O. The packages below this one hold
-// the arithmetic that the rules and their verifiers share:
+// what the rules and their verifiers share:
 //
+//	state     the stored tables, and the view that reads them
+//	form      what a report must prove, given a challenge's terms
 //	target    what a challenge asks models to predict, as tables of truth against prediction
 //	binning   the ranges in which those tables count predicted risks and numbers
 //	counts    lays the tables out as the vector that a report encrypts

@@ -12,6 +12,7 @@ import (
 	"filippo.io/edwards25519"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -43,7 +44,7 @@ func (s *step) expose(_ uint32, d *wire.DoubleSigning) error {
 	if liar == nil {
 		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no member %d", d.Member)
 	}
-	exposure := exposures.edit(s.View, numberID(d.Member))
+	exposure := state.Exposures.Edit(s.View, state.NumberID(d.Member))
 	kind, exposed, check := wire.Misconduct_MISCONDUCT_TWO_CHECKPOINTS, &exposure.Checkpoints, s.checkTwoCheckpoints
 	if d.Votes {
 		kind, exposed, check = wire.Misconduct_MISCONDUCT_TWO_VOTES, &exposure.Votes, s.checkTwoVotes
@@ -72,7 +73,7 @@ func (s *step) checkTwoCheckpoints(liar *wire.Member, first, second *wire.Statem
 	var signed [2]*wire.Checkpoint
 	for i, statement := range []*wire.Statement{first, second} {
 		c, err := wire.Decode[wire.Checkpoint](statement.GetText())
-		if err != nil || !bytes.Equal(c.Consortium, s.at.Consortium) || !checkpoint.SignedBy(liar, c, statement.GetSignature()) {
+		if err != nil || !bytes.Equal(c.Consortium, s.At().Consortium) || !checkpoint.SignedBy(liar, c, statement.GetSignature()) {
 			return 0, errNotSigned
 		}
 		signed[i] = c
@@ -90,7 +91,7 @@ func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (
 		encoded, _ := protowire.ConsumeBytes(statement.GetText())
 		// A vote key also signs proposals, which have another step.
 		if !consensusCounts(liar.Card.VoteKey, statement.GetText(), statement.GetSignature()) || wire.Unmarshal(encoded, vote) != nil ||
-			!isChainOf(s.at.Consortium, string(vote.Chain)) || vote.Step != 1 && vote.Step != 2 {
+			!isChainOf(s.At().Consortium, string(vote.Chain)) || vote.Step != 1 && vote.Step != 2 {
 			return 0, errNotSigned
 		}
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,17 +19,13 @@ func DutyOn(hospital *wire.Hospital, panel string) *wire.Duty {
 	return nil
 }
 
-func (v *View) specOf(panel string) *wire.ChallengeSpec {
-	return challenges.must(v, ChallengeOf(panel)).Spec
-}
-
 // seated returns the hospital in a seat and its duty there, or nils if there is no such seat.
 func (v *View) seated(panel string, seat uint32) (*wire.Hospital, *wire.Duty) {
-	seats := panels.must(v, panel).Seats
+	seats := state.Panels.Must(v, panel).Seats
 	if uint64(seat) >= uint64(len(seats)) {
 		return nil, nil
 	}
-	hospital := hospitals.must(v, seats[seat].Hospital)
+	hospital := state.Hospitals.Must(v, seats[seat].Hospital)
 	return hospital, DutyOn(hospital, panel)
 }
 
@@ -38,7 +35,7 @@ func (s *step) oblige(panel string, seat uint32, number uint64) {
 	if hospital.Revoked {
 		return
 	}
-	t := tallies.must(s.View, numberID(number))
+	t := state.Tallies.Must(s.View, state.NumberID(number))
 	i, owed := slices.BinarySearch(duty.Owed, number)
 	if t.Entered != 0 && !owed && !hasRoomForFinalist(duty) {
 		deferFinalist(duty, number)
@@ -53,7 +50,7 @@ func (s *step) oblige(panel string, seat uint32, number uint64) {
 	}
 	if !owed {
 		duty.Owed = slices.Insert(duty.Owed, i, number)
-		duty.GraceMs = max(duty.GraceMs, provingMs(s.specOf(panel), t, panels.must(s.View, panel).Seats[seat].Records))
+		duty.GraceMs = max(duty.GraceMs, provingMs(s.SpecOf(panel), t, state.Panels.Must(s.View, panel).Seats[seat].Records))
 	}
 }
 
@@ -92,7 +89,7 @@ func (v *View) oldestDue(duty *wire.Duty) *wire.Tally {
 		if Overruns(duty, number) {
 			continue
 		}
-		if t := tallies.must(v, numberID(number)); t.Rescores == 0 {
+		if t := state.Tallies.Must(v, state.NumberID(number)); t.Rescores == 0 {
 			return t
 		}
 	}
@@ -105,7 +102,7 @@ func (s *step) isMostlyReported(t *wire.Tally) bool {
 	if mostly, known := s.mostlyReported[t.Number]; known {
 		return mostly
 	}
-	progress, reported, awaited := progresses.edit(s.View, numberID(t.Number)), 0, 0
+	progress, reported, awaited := state.Progresses.Edit(s.View, state.NumberID(t.Number)), 0, 0
 	for _, seat := range s.asked(t) {
 		if Counted(progress, seat) != nil {
 			reported++
@@ -113,6 +110,6 @@ func (s *step) isMostlyReported(t *wire.Tally) bool {
 			awaited++
 		}
 	}
-	s.mostlyReported[t.Number] = reported >= max(3*awaited, int(s.specOf(t.Panel).MinHospitals))
+	s.mostlyReported[t.Number] = reported >= max(3*awaited, int(s.SpecOf(t.Panel).MinHospitals))
 	return s.mostlyReported[t.Number]
 }

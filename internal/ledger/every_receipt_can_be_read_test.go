@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -39,13 +40,13 @@ func TestNoPanelOutgrowsWhatTheVerifierReads(t *testing.T) {
 		})
 		err := ledger.Try(c.Store, c.At, c.Enrol("h1", "sepsis", 1200, 0))
 		if (err == nil) != panel.fits || (err != nil && !strings.Contains(err.Error(), "receipts would be too large")) {
-			size := lt.Must(receipt.PanelBytes(c.View(), &wire.Tally{Panel: "sepsis/test", Proof: new(wire.ProofDue)}))
+			size := lt.Must(receipt.PanelBytes(c.View().View, &wire.Tally{Panel: "sepsis/test", Proof: new(wire.ProofDue)}))
 			t.Errorf("with %d seats and %d MiB of enrolments, another got: %v", panel.seats, size>>20, err)
 		}
 	}
 
 	spec.MinHospitals = uint32(160<<20/each + 1)
-	if err := ledger.CheckSpec(spec); err == nil || !strings.Contains(err.Error(), "receipts would be too large") {
+	if err := form.CheckSpec(spec); err == nil || !strings.Contains(err.Error(), "receipts would be too large") {
 		t.Errorf("terms that need %d such hospitals got: %v", spec.MinHospitals, err)
 	}
 }

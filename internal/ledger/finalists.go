@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -48,7 +49,7 @@ func (s *step) askForDeferred(duty *wire.Duty) {
 			duty.DeferredFrom = number
 			return
 		}
-		if t := tallies.must(s.View, numberID(number)); t.Seal == nil && t.Dropped == nil && Counted(progresses.edit(s.View, numberID(number)), duty.Seat) == nil {
+		if t := state.Tallies.Must(s.View, state.NumberID(number)); t.Seal == nil && t.Dropped == nil && Counted(state.Progresses.Edit(s.View, state.NumberID(number)), duty.Seat) == nil {
 			s.oblige(duty.Panel, duty.Seat, number)
 		}
 	}

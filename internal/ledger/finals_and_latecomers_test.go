@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -109,7 +110,7 @@ func TestAScoreThatWaitsForAnApprovalSaysSo(t *testing.T) {
 	c.Pass(c.HospitalMotion("h5"))
 	consent := func(revision uint32, teams ...string) []byte {
 		return c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{
-			Panel: ledger.TestPanel("sepsis"), Revision: revision, Policy: &wire.Policy{RequiresApproval: true, Teams: teams},
+			Panel: form.TestPanel("sepsis"), Revision: revision, Policy: &wire.Policy{RequiresApproval: true, Teams: teams},
 		}}})
 	}
 	c.Accept(c.EnrolFinal("h5", "sepsis", 100), c.Enrol("h5", "sepsis", 100, 0), consent(1))
@@ -140,7 +141,7 @@ func TestAScoreThatWaitsForALatecomersApprovalSaysSo(t *testing.T) {
 	c.Launch(c.Spec("sepsis"), equalSets(5, 100), "ada")
 	consent := func(revision uint32, teams ...string) []byte {
 		return c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{
-			Panel: ledger.TestPanel("sepsis"), Revision: revision, Policy: &wire.Policy{RequiresApproval: true, Teams: teams},
+			Panel: form.TestPanel("sepsis"), Revision: revision, Policy: &wire.Policy{RequiresApproval: true, Teams: teams},
 		}}})
 	}
 	c.Pass(c.HospitalMotion("h5"))

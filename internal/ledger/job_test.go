@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,7 +34,7 @@ func titled(title string, rounds uint32) *wire.JobSpec {
 
 func wantRoundsSpent(t *testing.T, c *lt.Consortium, seat uint32, rounds uint64) {
 	t.Helper()
-	duty := ledger.DutyOn(lt.Must(c.View().Hospital(lt.HospitalName(seat))), ledger.TrainingPanel("sepsis"))
+	duty := ledger.DutyOn(lt.Must(c.View().Hospital(lt.HospitalName(seat))), form.TrainingPanel("sepsis"))
 	if duty.Spent != rounds*roundCost {
 		t.Errorf("seat %d has spent %d, want the cost of %d rounds", seat, duty.Spent, rounds)
 	}
@@ -147,7 +149,7 @@ func TestABudgetCoversAllJobsAndGetsBackWhatWasNotDecrypted(t *testing.T) {
 func TestAHospitalThatDeclinesIsNeitherAwaitedNorSummed(t *testing.T) {
 	c := trainers().Clone()
 	spec := titled("", 2)
-	id := ledger.JobID(c.Trust.ID, c.Key("ada").Public(), spec)
+	id := state.JobID(c.Trust.ID, c.Key("ada").Public(), spec)
 	c.Accept(
 		c.Consent("h0", "sepsis", &wire.Policy{Teams: []string{"bob"}, Budget: 10 * roundCost}),
 		c.Consent("h1", "sepsis", &wire.Policy{Jobs: [][]byte{id}, Budget: 10 * roundCost}))
@@ -187,7 +189,7 @@ func TestAHospitalCanWithdraw(t *testing.T) {
 		t.Fatal("a hospital that withdrew was summed")
 	}
 	c.Accept(c.Consent(lt.HospitalName(cohort[0]), "sepsis", nil))
-	if job := c.Job(id); job.Ended == nil || job.Finished != 3 || !strings.Contains(ledger.WhyStopped(job), "withdrawn") {
+	if job := c.Job(id); job.Ended == nil || job.Finished != 3 || !strings.Contains(state.WhyStopped(job), "withdrawn") {
 		t.Errorf("with no cohort left, the job is %v", job)
 	}
 	wantRoundsSpent(t, c, cohort[0], 2)
@@ -215,7 +217,7 @@ func TestAJobThatDivergesKeepsItsLastWeights(t *testing.T) {
 	c.PlayRounds(id, 1)
 	first := c.Job(id).Weights
 	c.PlayRounds(id, 1)
-	if job := c.Job(id); job.Ended == nil || job.Finished != 1 || !slices.Equal(job.Weights, first) || !strings.Contains(ledger.WhyStopped(job), "diverged in round 1") {
+	if job := c.Job(id); job.Ended == nil || job.Finished != 1 || !slices.Equal(job.Weights, first) || !strings.Contains(state.WhyStopped(job), "diverged in round 1") {
 		t.Errorf("the job ended as %v", job)
 	}
 	wantRoundsSpent(t, c, 0, 1)
@@ -229,10 +231,10 @@ func TestARevokedTeamsJobStops(t *testing.T) {
 	c.PlayRounds(id, 2)
 	c.Pass(lt.RevocationMotion(c.Key("ada").Public(), c.Key("ada again").Public()))
 	if job := c.Job(id); job.Stopped != nil {
-		t.Fatalf("a team that can stop its own job lost it: %s", ledger.WhyStopped(job))
+		t.Fatalf("a team that can stop its own job lost it: %s", state.WhyStopped(job))
 	}
 	c.Pass(lt.RevocationMotion(c.Key("ada again").Public(), nil))
-	if why := ledger.WhyStopped(c.Job(id)); !strings.Contains(why, "revoked") {
+	if why := state.WhyStopped(c.Job(id)); !strings.Contains(why, "revoked") {
 		t.Errorf("the job's end is %q", why)
 	}
 	wantRoundsSpent(t, c, 0, 1)
@@ -253,7 +255,7 @@ func TestAJobThatAnotherHasSplitGivesItsBudgetBack(t *testing.T) {
 	ada, bob := c.Start("ada", titled("", 9)), c.Start("bob", titled("", 1))
 	c.PlayRounds(bob, 2)
 	c.Collect(c.LatestRound(ada))
-	if why := ledger.WhyStopped(c.Job(ada)); !strings.Contains(why, "other jobs") {
+	if why := state.WhyStopped(c.Job(ada)); !strings.Contains(why, "other jobs") {
 		t.Errorf("the job's end is %q", why)
 	}
 	wantRoundsSpent(t, c, 0, 0)
@@ -278,7 +280,7 @@ func TestStoppedJobsMakeNoHospitalAbsent(t *testing.T) {
 		c.Accept(c.Stop(teams[i%2], last))
 		last = next
 	}
-	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), ledger.TrainingPanel("sepsis")); ledger.Stalled(duty, spec, c.Faulty()) {
+	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), form.TrainingPanel("sepsis")); ledger.Stalled(duty, spec, c.Faulty()) {
 		t.Errorf("h0 is absent: %v", duty)
 	}
 }
@@ -329,7 +331,7 @@ func TestRunningJobsAreLimitedInSizeTogether(t *testing.T) {
 func TestAJobWaitsUntilAQuorumHasRoomForIt(t *testing.T) {
 	c := trainers().Clone()
 	spec := titled("", 2)
-	id := ledger.JobID(c.Trust.ID, c.Key("ada").Public(), spec)
+	id := state.JobID(c.Trust.ID, c.Key("ada").Public(), spec)
 	room := &wire.Vouch{Jobs: [][]byte{id}}
 	wantWaiting := func() {
 		t.Helper()

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -44,7 +44,7 @@ func TestThreeLiarsAndOneRestartCannotTakeAKeyThatIsInUse(t *testing.T) {
 	c.Accept(c.BadDeal(dealer, restarting))
 	playCeremonies(c, everyoneExcept(c, restarting), 30)
 	c.Accept(lt.Each(everyoneExcept(c, restarting)[:9], func(m uint32) []byte { return c.HandOver(m, change) })...)
-	if sharing := ledger.Sharing(lt.Must(c.View().Key(1))); sharing != 2 {
+	if sharing := form.Sharing(lt.Must(c.View().Key(1))); sharing != 2 {
 		t.Fatalf("the key is in sharing %d, and not in the one that the liar tried to spoil", sharing)
 	}
 	wantHonestMembersToHoldTheKey(t, c, 9, dealer, accomplice)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -54,7 +55,7 @@ func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused 
 // checked it and keeps it, and the lie goes on record. A liar may give each member different
 // evidence, so one that has brought its own can still join another's accusation.
 func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation, name string, kind wire.Misconduct) (counted, proved bool) {
-	progress := progresses.edit(s.View, numberID(t.Number))
+	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	if OnRecord(progress, accusation.Role, accusation.Accused, s.faulty) {
 		return false, false
 	}
@@ -83,8 +84,8 @@ func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation,
 }
 
 func (s *step) recordLie(lie *wire.Lie) {
-	directory := directories.edit(s.View, only)
+	directory := state.Directories.Edit(s.View, state.Only)
 	directory.Lies++
 	lie.At = s.now()
-	lies.put(s.View, numberID(directory.Lies), lie)
+	state.Lies.Put(s.View, state.NumberID(directory.Lies), lie)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -42,7 +42,7 @@ func TestNoiseFollowsTheHospitalTheTallyAndTheCounts(t *testing.T) {
 	key, counts := identity.NewKey(), make([]uint64, 64)
 	draw := func(key *identity.Key, id string, first uint64) []uint64 {
 		counts[0] = first
-		return ledger.DrawNoise(key, []byte("consortium"), []byte(id), 50, counts)
+		return form.DrawNoise(key, []byte("consortium"), []byte(id), 50, counts)
 	}
 	noise := draw(key, "a", 0)
 	if !slices.Equal(noise, draw(key, "a", 0)) {
@@ -57,31 +57,31 @@ func TestNoiseFollowsTheHospitalTheTallyAndTheCounts(t *testing.T) {
 
 func TestReportsWithTheWrongNoiseAreRefused(t *testing.T) {
 	c := sealedWithNoise()
-	form := ledgertest.Must(c.View().Form(c.Tally(1), "h0"))
-	counts, bound := c.Counts(1, 0), privacy.Width(form.Tally.NoiseWidth).Bound()
+	asked := ledgertest.Must(c.View().Form(c.Tally(1), "h0"))
+	counts, bound := c.Counts(1, 0), privacy.Width(asked.Tally.NoiseWidth).Bound()
 	beyond := slices.Concat(counts, []uint64{bound + 1, 0, 0, 0})
 	// prove makes a good report for a form that a cheat has changed.
-	prove := func(change func(*ledger.Form), counts []uint64) ([]byte, error) {
-		changed := *form
-		changed.Tally, changed.Spec = proto.CloneOf(form.Tally), proto.CloneOf(form.Spec)
+	prove := func(change func(*form.Form), counts []uint64) ([]byte, error) {
+		changed := *asked
+		changed.Tally, changed.Spec = proto.CloneOf(asked.Tally), proto.CloneOf(asked.Spec)
 		change(&changed)
-		return tallyprover.Report(form.Key, ledgertest.Must(changed.Statement()), counts, c.Anchors(1, 0))
+		return tallyprover.Report(asked.Key, ledgertest.Must(changed.Statement()), counts, c.Anchors(1, 0))
 	}
-	if _, err := prove(func(*ledger.Form) {}, beyond); err == nil || !strings.Contains(err.Error(), "bound") {
+	if _, err := prove(func(*form.Form) {}, beyond); err == nil || !strings.Contains(err.Error(), "bound") {
 		t.Errorf("proving noise beyond its bound: %v", err)
 	}
 	for name, proved := range map[string][]byte{
-		"beyond its bound": ledgertest.Must(prove(func(f *ledger.Form) { f.Tally.NoiseWidth++ }, beyond)),
-		"left out":         ledgertest.Must(prove(func(f *ledger.Form) { f.Tally.NoiseWidth, f.Spec.Noise = 0, nil }, counts)),
+		"beyond its bound": ledgertest.Must(prove(func(f *form.Form) { f.Tally.NoiseWidth++ }, beyond)),
+		"left out":         ledgertest.Must(prove(func(f *form.Form) { f.Tally.NoiseWidth, f.Spec.Noise = 0, nil }, counts)),
 	} {
-		sent := ledgertest.Must(form.Sent(&wire.Report{Tally: 1, TallyId: form.Tally.Id, NoiseWidth: form.Tally.NoiseWidth, Proved: proved}, form.Enrolment.Key))
-		if _, errs := form.Key.CheckReports([]tally.SentReport{sent}); errs[0] == nil {
+		sent := ledgertest.Must(asked.Sent(&wire.Report{Tally: 1, TallyId: asked.Tally.Id, NoiseWidth: asked.Tally.NoiseWidth, Proved: proved}, asked.Enrolment.Key))
+		if _, errs := asked.Key.CheckReports([]tally.SentReport{sent}); errs[0] == nil {
 			t.Errorf("a report passed with its noise %s", name)
 		}
 	}
-	form.Tally = proto.CloneOf(form.Tally)
-	form.Tally.NoiseWidth = 0
-	if _, err := form.Statement(); wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED {
+	asked.Tally = proto.CloneOf(asked.Tally)
+	asked.Tally.NoiseWidth = 0
+	if _, err := asked.Statement(); wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED {
 		t.Errorf("a hospital would report without noise in a challenge that has it: %v", err)
 	}
 }
@@ -93,15 +93,15 @@ func TestAShareIsJudgedByTheCoinThatItNames(t *testing.T) {
 		share *wire.Signed
 		good  bool
 	}{{c.Share(1, 0, sum), true}, {c.FalseShare(1, 0, sum), false}} {
-		judged := ledgertest.Must(ledger.SumAsSigned(reports, test.share))
-		sent := ledgertest.Must(ledger.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(1), judged, test.share))
+		judged := ledgertest.Must(form.SumAsSigned(reports, test.share))
+		sent := ledgertest.Must(form.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(1), judged, test.share))
 		if _, errs := judged.CheckShares([]tally.SentShare{sent}); (errs[0] == nil) != test.good {
 			t.Errorf("good is %t, and the verdict %v", test.good, errs[0])
 		}
 	}
 	withoutCoin := ledgertest.Must(wire.Decode[wire.Share](c.Share(1, 0, sum).Payload))
 	withoutCoin.Coin = nil
-	if _, err := ledger.SumAsSigned(reports, c.Member(0).Sign(c.Trust.ID, withoutCoin)); !errors.Is(err, tally.ErrNoiseMissing) {
+	if _, err := form.SumAsSigned(reports, c.Member(0).Sign(c.Trust.ID, withoutCoin)); !errors.Is(err, tally.ErrNoiseMissing) {
 		t.Errorf("a share that names no coin: %v", err)
 	}
 }
@@ -122,8 +122,8 @@ func TestVectorsOfNoiseSizes(t *testing.T) {
 			Targets: slices.Repeat(target.Classification("y", "no", "yes"), v.Tables), MinHospitals: 5, Groupings: slices.Repeat([]*wire.Grouping{{}}, v.Groupings),
 			Noise: &wire.Noise{Budget: v.Budget, Teams: v.Teams, ScoresPerTeam: v.ScoresPerTeam},
 		}
-		sizing := ledger.SizeNoise(spec, v.Hospitals)
-		cost := ledger.SealCost(spec, &wire.Tally{NoiseWidth: v.Width}, v.Hospitals)
+		sizing := form.SizeNoise(spec, v.Hospitals)
+		cost := form.SealCost(spec, &wire.Tally{NoiseWidth: v.Width}, v.Hospitals)
 		if sizing.Share != v.Share || uint32(sizing.Width) != v.Width || cost != v.Cost {
 			t.Errorf("%+v: got %+v, and the cost %d", v, sizing, cost)
 		}

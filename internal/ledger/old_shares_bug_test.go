@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
@@ -23,7 +23,7 @@ func TestAfterAGrowthFewerThanTMembersCannotOpenAReport(t *testing.T) {
 	alone := lt.Must(first.Sum([]byte("one hospital"), c.CheckedReports(number)[:1]))
 	var sent []tally.SentShare
 	for _, m := range founders {
-		share := lt.Must(lt.Must(c.View().Ceremony(ledger.Sharing(first))).Share(c.Member(m).DealKey()))
+		share := lt.Must(lt.Must(c.View().Ceremony(form.Sharing(first))).Share(c.Member(m).DealKey()))
 		sent = append(sent, tally.SentShare{Member: share.Member(), Bytes: lt.Must(tallyprover.Share(share, alone))})
 	}
 	shares, _ := alone.CheckShares(sent)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -15,13 +17,13 @@ const meritsStep = 128
 
 func (s *step) askForOldMerits() {
 	if s.agenda.Tallies > 0 {
-		oldScores.put(s.View, only, &wire.OldScores{SwitchHeight: s.at.Height, Left: s.agenda.Tallies})
+		state.OldScores.Put(s.View, state.Only, &wire.OldScores{SwitchHeight: s.At().Height, Left: s.agenda.Tallies})
 	}
 }
 
 // MeritsEntry returns what a member should say next, or nil.
 func (v *View) MeritsEntry(member uint32, meritOf func(*wire.Tally) int64) (_ *wire.Entry, err error) {
-	defer catch(&err)
+	defer state.Catch(&err)
 	newest, due := v.meritsDue(member)
 	if due == nil {
 		return nil, nil
@@ -37,13 +39,13 @@ func (v *View) MeritsEntry(member uint32, meritOf func(*wire.Tally) int64) (_ *w
 
 // meritsDue returns the tallies of which a member should speak next, counting down from the newest, or none. One that needs no merit is nil.
 func (v *View) meritsDue(member uint32) (newest uint64, due []*wire.Tally) {
-	old := oldScores.get(v, only)
+	old := state.OldScores.Get(v, state.Only)
 	if old == nil || slices.Contains(old.Members, member) {
 		return 0, nil
 	}
 	due = make([]*wire.Tally, min(old.Left, meritsStep))
 	for i := range due {
-		if t := tallies.must(v, numberID(old.Left-uint64(i))); t.Result != nil && v.takesMerit(t) {
+		if t := state.Tallies.Must(v, state.NumberID(old.Left-uint64(i))); t.Result != nil && v.takesMerit(t) {
 			due[i] = t
 		}
 	}
@@ -55,7 +57,7 @@ func (s *step) stateMerits(member uint32, word *wire.Merits) error {
 	if due == nil || word.GetNewest() != newest || len(word.Merits) != len(due) {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger does not wait for these merits")
 	}
-	old := oldScores.must(s.View, only)
+	old := state.OldScores.Must(s.View, state.Only)
 	old.Members, old.Words = append(old.Members, member), append(old.Words, word)
 	if serving(s.roster, old.Members) < s.quorum {
 		return nil
@@ -63,7 +65,7 @@ func (s *step) stateMerits(member uint32, word *wire.Merits) error {
 	for i, t := range due {
 		old.Left--
 		switch {
-		case t == nil || IsPair(t):
+		case t == nil || form.IsPair(t):
 		case t.Result.At.Height < old.SwitchHeight:
 			s.noteMerit(t, s.medianWord(old, i))
 		default: // its merit came with its decryption, perhaps after some of these words
@@ -72,7 +74,7 @@ func (s *step) stateMerits(member uint32, word *wire.Merits) error {
 	}
 	old.Members, old.Words = nil, nil
 	if old.Left == 0 {
-		oldScores.remove(s.View, only)
+		state.OldScores.Remove(s.View, state.Only)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -24,7 +25,7 @@ func TestAPairBringsBinsForEachOfItsModels(t *testing.T) {
 		spec.Targets = []*wire.Target{only}
 		given := pairOfBins(0.2, 0.5, 0.7)
 		edit(given)
-		return ledger.CheckBins(spec, given)
+		return form.CheckBins(spec, given)
 	}
 	four, same := target.Numbered(2, 4), func(*wire.Bins) {}
 	waived := func(b *wire.Bins) { b.Edges, b.Risks, b.Second = nil, nil, binning.Waived() }
@@ -53,7 +54,7 @@ func TestTheLargestSetCanReportOnAPair(t *testing.T) {
 	spec.Targets[0].Bins = 32
 	for _, study := range []bool{false, true} {
 		spec.Noise = &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 3, ScoresPerTeam: 5, Study: study}
-		if err := ledger.PairLayout(spec).Admits(ledger.MaxRecords); err != nil {
+		if err := form.PairLayout(spec).Admits(ledger.MaxRecords); err != nil {
 			t.Error(err)
 		}
 	}

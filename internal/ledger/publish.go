@@ -5,19 +5,20 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // decrypting returns a tally that is sealed and not published, or nil.
 func (s *step) decrypting(number uint64) *wire.Tally {
-	if t := tallies.get(s.View, numberID(number)); t.GetSeal() != nil && t.Result == nil {
+	if t := state.Tallies.Get(s.View, state.NumberID(number)); t.GetSeal() != nil && t.Result == nil {
 		return t
 	}
 	return nil
 }
 
 func (s *step) noteShare(member uint32, number uint64) bool {
-	return s.decrypting(number) != nil && add(&progresses.edit(s.View, numberID(number)).Shared, member)
+	return s.decrypting(number) != nil && add(&state.Progresses.Edit(s.View, state.NumberID(number)).Shared, member)
 }
 
 // HasClaimed reports whether a member's decryption of a tally has been counted.
@@ -29,14 +30,14 @@ func HasClaimed(progress *wire.Progress, member uint32) bool {
 // so honest members agree whichever shares reached them first.
 func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool {
 	t := s.decrypting(decryption.Tally)
-	if t == nil || len(decryption.ShareSet) != wire.HashSize || len(decryption.Counts) != s.decrypted(t) {
+	if t == nil || len(decryption.ShareSet) != wire.HashSize || len(decryption.Counts) != s.Decrypted(t) {
 		return false
 	}
 	if hasCoin := len(decryption.Coin) > 0; hasCoin != (t.NoiseWidth != 0) || (hasCoin && len(decryption.Coin) != tally.CoinSize) {
 		return false
 	}
-	progress := progresses.edit(s.View, numberID(t.Number))
-	sharings := keys.must(s.View, numberID(s.keyEpochOf(t))).Sharings
+	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
+	sharings := state.Keys.Must(s.View, state.NumberID(s.KeyEpochOf(t))).Sharings
 	if HasClaimed(progress, member) || decryption.Sharing != sharings[len(sharings)-1] {
 		return false
 	}
@@ -56,7 +57,7 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: decryption.Sharing, Coin: claim.Coin}
 		s.endProgress(t.Number, progress)
 		remove(&s.agenda.Decrypting, t.Number)
-		if job := s.jobOf(t); job != nil {
+		if job := s.JobOf(t); job != nil {
 			s.finishRound(job, t)
 		} else {
 			s.addRow(t)

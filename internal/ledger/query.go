@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/tallyboard/tallyboard/internal/protocol/wire"
+import (
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
 
 // Answer reads every record that answers a query. A member runs it over a merkle.Recorder and
 // proves what it read; the client can then call, on the state proof, the methods named here:
@@ -30,36 +34,36 @@ func (v *View) Answer(query *wire.Query) error {
 }
 
 func (v *View) answer(query *wire.Query) (err error) {
-	defer catch(&err)
+	defer state.Catch(&err)
 	var t *wire.Tally
 	switch about := query.GetAbout().(type) {
 	case *wire.Query_Consortium:
-		directories.get(v, only)
-		agendas.get(v, only)
-		reconfigurations.get(v, only)
-		restores.get(v, only)
-		keys.get(v, numberID(rosters.must(v, only).KeyEpoch))
+		state.Directories.Get(v, state.Only)
+		state.Agendas.Get(v, state.Only)
+		state.Reconfigurations.Get(v, state.Only)
+		state.Restores.Get(v, state.Only)
+		state.Keys.Get(v, state.NumberID(state.Rosters.Must(v, state.Only).KeyEpoch))
 	case *wire.Query_Challenge:
 		err = v.readChallenge(about.Challenge)
 	case *wire.Query_SamplePart:
 		_, err = v.SamplePart(about.SamplePart.GetChallenge(), about.SamplePart.GetIndex())
 	case *wire.Query_Hospital:
-		for _, duty := range hospitals.get(v, about.Hospital).GetDuties() {
-			v.readKey(ChallengeOf(duty.Panel))
-			enrolments.get(v, pairID(duty.Panel, about.Hospital))
-			consents.get(v, pairID(duty.Panel, about.Hospital))
+		for _, duty := range state.Hospitals.Get(v, about.Hospital).GetDuties() {
+			v.readKey(form.ChallengeOf(duty.Panel))
+			state.Enrolments.Get(v, state.PairID(duty.Panel, about.Hospital))
+			state.Consents.Get(v, state.PairID(duty.Panel, about.Hospital))
 		}
 	case *wire.Query_Team:
 		_, err = v.Team(about.Team)
 	case *wire.Query_Teams:
 		for _, key := range about.Teams.GetKeys()[:min(len(about.Teams.GetKeys()), MaxInvited)] {
 			_, absent := v.Team(key)
-			_ = rethrow(absent) // the reader sees for itself which are absent
+			_ = state.Rethrow(absent) // the reader sees for itself which are absent
 		}
 	case *wire.Query_Code:
 		_, _, err = v.Code(about.Code)
 	case *wire.Query_TeamName:
-		teams.get(v, about.TeamName)
+		state.Teams.Get(v, about.TeamName)
 	case *wire.Query_Allowance:
 		err = v.readAllowance(about.Allowance.GetTeam(), about.Allowance.GetChallenge())
 	case *wire.Query_Submission:
@@ -69,10 +73,10 @@ func (v *View) answer(query *wire.Query) (err error) {
 	case *wire.Query_Job:
 		_, err = v.JobStatus(about.Job)
 	case *wire.Query_Motion:
-		ballots.get(v, bytesID(about.Motion))
-		rosters.get(v, only)
+		state.Ballots.Get(v, state.BytesID(about.Motion))
+		state.Rosters.Get(v, state.Only)
 	case *wire.Query_Lie:
-		lies.get(v, numberID(about.Lie))
+		state.Lies.Get(v, state.NumberID(about.Lie))
 	case *wire.Query_Sequence:
 		v.nextSequence(about.Sequence.GetKey(), about.Sequence.GetSubject())
 		_, err = v.Team(about.Sequence.GetKey())
@@ -90,23 +94,23 @@ func (v *View) readChallenge(name string) error {
 	if err != nil {
 		return err
 	}
-	v.readPanel(TestPanel(name))
-	boards.get(v, name)
-	v.settledCohort(TestPanel(name))
-	accounts.get(v, TestPanel(name))
-	if PhaseOf(challenge) == Open && panels.must(v, TestPanel(name)).SharedHistory != "" { // for [View.Suspension]
-		v.cohortsOn(TestPanel(name))
+	v.readPanel(form.TestPanel(name))
+	state.Boards.Get(v, name)
+	v.settledCohort(form.TestPanel(name))
+	state.Accounts.Get(v, form.TestPanel(name))
+	if PhaseOf(challenge) == Open && state.Panels.Must(v, form.TestPanel(name)).SharedHistory != "" { // for [View.Suspension]
+		v.cohortsOn(form.TestPanel(name))
 	}
-	if HasFinal(challenge.Spec) {
-		v.readPanel(FinalPanel(name))
-		boards.get(v, FinalPanel(name))
-		accounts.get(v, FinalPanel(name))
-		finals.get(v, name)
+	if form.HasFinal(challenge.Spec) {
+		v.readPanel(form.FinalPanel(name))
+		state.Boards.Get(v, form.FinalPanel(name))
+		state.Accounts.Get(v, form.FinalPanel(name))
+		state.Finals.Get(v, name)
 	}
 	if !challenge.Open && !challenge.Closed && challenge.Spec.SameRecordsAs != "" { // for [View.Foresee]
-		v.cohortsOn(TestPanel(name))
-		if HasFinal(challenge.Spec) {
-			v.cohortsOn(FinalPanel(name))
+		v.cohortsOn(form.TestPanel(name))
+		if form.HasFinal(challenge.Spec) {
+			v.cohortsOn(form.FinalPanel(name))
 		}
 	}
 	return nil
@@ -119,9 +123,9 @@ func (v *View) readAllowance(team, challenge string) error {
 }
 
 func (v *View) readPanel(name string) {
-	v.readKey(panels.must(v, name).Challenge)
+	v.readKey(state.Panels.Must(v, name).Challenge)
 }
 
 func (v *View) readKey(challenge string) {
-	keys.get(v, numberID(challenges.must(v, challenge).KeyEpoch))
+	state.Keys.Get(v, state.NumberID(state.Challenges.Must(v, challenge).KeyEpoch))
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,12 +20,12 @@ func (s *step) forget(member uint32) {
 		return len(offer.Vouchers) == 0
 	})
 	for _, id := range s.agenda.Jobs {
-		job := jobs.must(s.View, bytesID(id))
+		job := state.Jobs.Must(s.View, state.BytesID(id))
 		remove(&job.Vouchers, member)
 		remove(&job.WaitedProposers, member)
 	}
 	for _, number := range slices.Concat(s.agenda.Collecting, s.agenda.Decrypting) {
-		progress := progresses.edit(s.View, numberID(number))
+		progress := state.Progresses.Edit(s.View, state.NumberID(number))
 		progress.Candidates = slices.DeleteFunc(progress.Candidates, func(c *wire.Candidate) bool {
 			if c.Counted || !slices.Contains(c.Vouchers, member) {
 				return false
@@ -42,8 +43,8 @@ func (s *step) forget(member uint32) {
 	for _, claim := range s.agenda.Claimed {
 		remove(&claim.Proposers, member)
 	}
-	for _, name := range directories.edit(s.View, only).Hospitals {
-		hospital := hospitals.must(s.View, name)
+	for _, name := range state.Directories.Edit(s.View, state.Only).Hospitals {
+		hospital := state.Hospitals.Must(s.View, name)
 		remove(&hospital.SilentProposers, member)
 		for _, duty := range hospital.Duties {
 			remove(&duty.IdleProposers, member)
@@ -57,12 +58,12 @@ func (s *step) forget(member uint32) {
 // a lower mark every member that remains may have spoken already. It would then wait for ever.
 func (s *step) recount() {
 	for _, id := range slices.Clone(s.agenda.Jobs) {
-		if job := jobs.must(s.View, bytesID(id)); job.Waits {
+		if job := state.Jobs.Must(s.View, state.BytesID(id)); job.Waits {
 			s.startIfVouched(job)
 		}
 	}
 	for _, number := range slices.Clone(s.agenda.Collecting) {
-		t, progress := tallies.must(s.View, numberID(number)), progresses.edit(s.View, numberID(number))
+		t, progress := state.Tallies.Must(s.View, state.NumberID(number)), state.Progresses.Edit(s.View, state.NumberID(number))
 		for _, candidate := range progress.Candidates {
 			if hospital, duty := s.seated(t.Panel, candidate.Seat); !hospital.Revoked && Counted(progress, candidate.Seat) == nil {
 				s.countIfVouched(candidate, hospital, duty, t)
@@ -71,8 +72,8 @@ func (s *step) recount() {
 		s.stirredPanels[t.Panel] = true // with a smaller f, a timer may have expired
 	}
 	// Members repeat these words for as long as they hold.
-	for _, name := range directories.edit(s.View, only).Hospitals {
-		hospital := hospitals.must(s.View, name)
+	for _, name := range state.Directories.Edit(s.View, state.Only).Hospitals {
+		hospital := state.Hospitals.Must(s.View, name)
 		hospital.LostBy = nil
 		for _, duty := range hospital.Duties {
 			duty.LateVouchers = nil

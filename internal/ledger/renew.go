@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -23,18 +24,18 @@ const (
 // That is all of it, unless the hospital lags: one that delivered just before each lease ran out would hold all scores to that pace.
 // Finalists and rounds of training wait at any pace.
 func (s *step) earnedMs(hospital *wire.Hospital, waiting, done *wire.Tally) uint32 {
-	if waiting == nil || !IsFirstScore(waiting) {
+	if waiting == nil || !state.IsFirstScore(waiting) {
 		return math.MaxUint32
 	}
-	stallMs := s.specOf(waiting.Panel).StallMs
+	stallMs := s.SpecOf(waiting.Panel).StallMs
 	switch {
 	case s.ageMs(waiting) <= lagStalls*int64(stallMs) || !s.isMostlyReported(waiting):
 		return math.MaxUint32
 	case len(DutyOn(hospital, waiting.Panel).Owed) > longestLag:
 		return 0
 	}
-	records := panels.must(s.View, done.Panel).Seats[DutyOn(hospital, done.Panel).Seat].Records
-	return stallMs/reportsPerStall + provingMs(s.specOf(done.Panel), done, records)
+	records := state.Panels.Must(s.View, done.Panel).Seats[DutyOn(hospital, done.Panel).Seat].Records
+	return stallMs/reportsPerStall + provingMs(s.SpecOf(done.Panel), done, records)
 }
 
 // isProgress reports whether work on done counts for a hospital's lease on a panel. It does not if it passes over something
@@ -44,7 +45,7 @@ func (s *step) isProgress(duty *wire.Duty, done *wire.Tally) bool {
 	if oldest != nil && duty.Missed {
 		return done.Number <= oldest.Number
 	}
-	return oldest == nil || s.ageMs(oldest)-s.ageMs(done) <= int64(s.specOf(duty.Panel).StallMs)
+	return oldest == nil || s.ageMs(oldest)-s.ageMs(done) <= int64(s.SpecOf(duty.Panel).StallMs)
 }
 
 // renew credits a report or a claim to a hospital's own leases. Work for one panel excuses the wait on another, but brings
@@ -53,7 +54,7 @@ func (s *step) renew(hospital *wire.Hospital, done *wire.Tally, revived *wire.Du
 	wasClaimed := Overruns(DutyOn(hospital, done.Panel), done.Number)
 	for _, duty := range hospital.Duties {
 		isNeglected := duty.Silences == maxSilences && duty.Panel != done.Panel && len(duty.Owed) > 0 && s.oldestDue(duty) == nil
-		if isNeglected || !s.isProgress(duty, done) || (duty != revived && Stalled(duty, s.specOf(duty.Panel), s.faulty)) {
+		if isNeglected || !s.isProgress(duty, done) || (duty != revived && Stalled(duty, s.SpecOf(duty.Panel), s.faulty)) {
 			continue
 		}
 		duty.IdleProposers, duty.Barred = nil, false
@@ -82,10 +83,10 @@ func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally
 // The lease itself never shrinks, which could keep an honest hospital with long runs out for good.
 func (s *step) countLateness(duty *wire.Duty, t *wire.Tally) *wire.Duty {
 	// A second score waits for any time, so only its age can show that a report was in time.
-	isInTime := t.Seal == nil && (t.Rescores == 0 || s.ageMs(t) < int64(s.specOf(t.Panel).StallMs))
+	isInTime := t.Seal == nil && (t.Rescores == 0 || s.ageMs(t) < int64(s.SpecOf(t.Panel).StallMs))
 	switch {
 	case !s.isProgress(duty, t):
-	case !leaseOfDuty(duty).hasRunOut(leaseMs(duty.Panel, s.specOf(duty.Panel)), s.faulty):
+	case !leaseOfDuty(duty).hasRunOut(leaseMs(duty.Panel, s.SpecOf(duty.Panel)), s.faulty):
 		duty.LateInARow = 0
 	case !isInTime && t.Job == nil && t.Entered == 0:
 		duty.LateInARow++
@@ -102,7 +103,7 @@ func (s *step) forgetWait(duty *wire.Duty) {
 	if oldest := s.oldestDue(duty); oldest != nil {
 		waitedMs = s.ageMs(oldest)
 	}
-	if waitedMs < int64(duty.IdleMs) && !Stalled(duty, s.specOf(duty.Panel), s.faulty) {
+	if waitedMs < int64(duty.IdleMs) && !Stalled(duty, s.SpecOf(duty.Panel), s.faulty) {
 		leaseOfDuty(duty).giveBack(duty.IdleMs - uint32(waitedMs))
 	}
 }

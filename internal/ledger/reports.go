@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,10 +22,10 @@ func (s *step) collect(t *wire.Tally) {
 // ask makes every hospital that can be in a tally's cohort owe a report, unless it has one counted.
 // A latecomer may have reported before it was in a cell.
 func (s *step) ask(t *wire.Tally) {
-	if s.jobOf(t).GetWaits() {
+	if s.JobOf(t).GetWaits() {
 		return
 	}
-	progress := progresses.edit(s.View, numberID(t.Number))
+	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	for _, seat := range s.asked(t) {
 		if Counted(progress, seat) == nil {
 			s.oblige(t.Panel, seat, t.Number)
@@ -33,13 +35,13 @@ func (s *step) ask(t *wire.Tally) {
 
 // asked returns the seats that can be in a tally's cohort, rising. A job keeps to those that it started with.
 func (v *View) asked(t *wire.Tally) []uint32 {
-	if job := v.jobOf(t); job != nil {
+	if job := v.JobOf(t); job != nil {
 		return job.Seats
 	}
 	if t.Entered != 0 {
 		return v.finalSeats(t.Panel)
 	}
-	return celled(panels.must(v, t.Panel))
+	return celled(state.Panels.Must(v, t.Panel))
 }
 
 // celled returns the seats that are in a cell, rising.
@@ -77,7 +79,7 @@ func seatRange(progress *wire.Progress, seat uint32) (from, to int) {
 
 // locate returns what a reference is about, or nils if it is about nothing, as after its tally's noise has been widened.
 func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
-	if tallies.get(s.View, numberID(ref.Tally)).GetDropped() != nil {
+	if state.Tallies.Get(s.View, state.NumberID(ref.Tally)).GetDropped() != nil {
 		return nil, nil, nil
 	}
 	return s.locateAccused(ref)
@@ -85,8 +87,8 @@ func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.D
 
 // locateAccused is locate for an accusation, which can be over a tally that was dropped.
 func (s *step) locateAccused(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
-	t := tallies.get(s.View, numberID(ref.Tally))
-	if t == nil || !TakesAccusations(t) || len(ref.Hash) != wire.HashSize || AttemptOf(ref) != AttemptOf(t) {
+	t := state.Tallies.Get(s.View, state.NumberID(ref.Tally))
+	if t == nil || !TakesAccusations(t) || len(ref.Hash) != wire.HashSize || form.AttemptOf(ref) != form.AttemptOf(t) {
 		return nil, nil, nil
 	}
 	hospital, duty := s.seated(t.Panel, ref.Seat)
@@ -106,7 +108,7 @@ func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	if t.Seal != nil {
 		return s.vouchLate(member, hospital, duty, t)
 	}
-	progress := progresses.edit(s.View, numberID(t.Number))
+	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	if !isNews(progress, member, ref) {
 		return false
 	}
@@ -166,7 +168,7 @@ func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uin
 }
 
 func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) bool {
-	if !WantsLate(duty, s.specOf(t.Panel), s.faulty, t.Number) || !add(&duty.LateVouchers, member) {
+	if !WantsLate(duty, s.SpecOf(t.Panel), s.faulty, t.Number) || !add(&duty.LateVouchers, member) {
 		return false
 	}
 	if len(duty.LateVouchers) > s.faulty {
@@ -180,4 +182,10 @@ func (s *step) bar(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
 	duty.Barred, duty.LateVouchers = true, nil
 	s.release(hospital, duty, t.Number)
 	s.stirredPanels[t.Panel] = true
+}
+
+// Asked returns the seats whose reports a tally would sum if every hospital were present, rising.
+func (v *View) Asked(t *wire.Tally) (_ []uint32, err error) {
+	defer state.Catch(&err)
+	return unrevoked(state.Panels.Must(v, t.Panel), slices.Clone(v.asked(t))), nil
 }

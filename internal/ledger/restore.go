@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -10,8 +11,8 @@ import (
 // the last recovery, whose plan may be nil, or else what members recorded under version 1 of the rules. No later rule writes that record.
 // It returns nil if there is neither.
 func (v *View) Restore(plan *wire.RecoveryPlan) (_ *wire.Restore, err error) {
-	defer catch(&err)
-	recorded, names := restores.get(v, only).GetLast(), directories.get(v, only).GetChallenges()
+	defer state.Catch(&err)
+	recorded, names := state.Restores.Get(v, state.Only).GetLast(), state.Directories.Get(v, state.Only).GetChallenges()
 	if plan == nil && recorded.GetHeight() == 0 {
 		return nil, nil
 	}

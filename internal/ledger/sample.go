@@ -2,10 +2,11 @@ package ledger
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -13,18 +14,9 @@ import (
 // A challenge's sample data is public, small and written once, so it lives in the state itself.
 // That gives it to every member, restored ones included, with no vouching of its own.
 
-const (
-	// MaxSampleBytes bounds a challenge's sample data.
-	MaxSampleBytes  = 4 << 20
-	samplePartBytes = 128 << 10
-)
-
-// sampleNames are fixed, so that no organiser chooses where a download is written.
-var sampleNames = []string{"sample.csv", "sample.parquet", "sample.npz", "sample.zip"}
-
 // SampleParts returns the entries' steps that put a file on the ledger as a challenge's sample.
 func SampleParts(challenge string, file []byte) (parts []*wire.SamplePart) {
-	for data := range slices.Chunk(file, samplePartBytes) {
+	for data := range slices.Chunk(file, form.SamplePartBytes) {
 		parts = append(parts, &wire.SamplePart{Challenge: challenge, Index: uint32(len(parts)), Data: data})
 	}
 	return parts
@@ -33,50 +25,38 @@ func SampleParts(challenge string, file []byte) (parts []*wire.SamplePart) {
 // SampleOf returns what a spec says of a file that is its sample.
 func SampleOf(name string, file []byte) *wire.Sample {
 	sample := &wire.Sample{Name: name, Bytes: uint32(len(file)), Hash: wire.Hash(file)}
-	for data := range slices.Chunk(file, samplePartBytes) {
+	for data := range slices.Chunk(file, form.SamplePartBytes) {
 		sample.Parts = append(sample.Parts, wire.Hash(data))
 	}
 	return sample
 }
 
-func checkSample(spec *wire.ChallengeSpec) error {
-	sample, isNoHash := spec.Sample, func(hash []byte) bool { return len(hash) != wire.HashSize }
-	switch {
-	case sample == nil:
-	case !slices.Contains(sampleNames, sample.Name):
-		return fmt.Errorf("the sample's name must be one of %q", sampleNames)
-	case sample.Bytes < 1 || sample.Bytes > MaxSampleBytes:
-		return fmt.Errorf("a sample has at most %d MiB; use fewer records", MaxSampleBytes>>20)
-	case len(sample.Parts) != int(sample.Bytes-1)/samplePartBytes+1 || isNoHash(sample.Hash) || slices.ContainsFunc(sample.Parts, isNoHash):
-		return errors.New("the sample's hashes are incomplete; give the file itself")
-	}
-	return nil
+func samplePartID(challenge string, index uint32) string {
+	return state.PairID(challenge, state.NumberID(index))
 }
-
-func samplePartID(challenge string, index uint32) string { return pairID(challenge, numberID(index)) }
 
 func (s *step) addSamplePart(author []byte, part *wire.SamplePart) error {
 	challenge, err := s.Challenge(part.Challenge)
 	if err != nil {
-		return rethrow(err)
+		return state.Rethrow(err)
 	}
 	sample, id := challenge.Spec.Sample, samplePartID(part.Challenge, part.Index)
 	switch hashes := sample.GetParts(); {
 	case identity.MemberByKey(s.roster, author) == nil && !bytes.Equal(author, challenge.Spec.Organiser):
 		return errNotAMember()
 	case uint64(part.Index) >= uint64(len(hashes)) || !bytes.Equal(wire.Hash(part.Data), hashes[part.Index]) ||
-		len(part.Data) != min(samplePartBytes, int(sample.Bytes)-int(part.Index)*samplePartBytes):
+		len(part.Data) != min(form.SamplePartBytes, int(sample.Bytes)-int(part.Index)*form.SamplePartBytes):
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this is not the sample that %s was admitted with; use that file", part.Challenge)
-	case sampleParts.get(s.View, id) != nil:
+	case state.SampleParts.Get(s.View, id) != nil:
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has this part of the sample already")
 	}
-	sampleParts.put(s.View, id, part)
+	state.SampleParts.Put(s.View, id, part)
 	return nil
 }
 
 // SamplePart returns a part of a challenge's sample, counted from 0.
 func (v *View) SamplePart(challenge string, index uint32) (*wire.SamplePart, error) {
-	return sampleParts.find(v, samplePartID(challenge, index),
+	return state.SampleParts.Find(v, samplePartID(challenge, index),
 		"the sample of %.60s is not on the ledger yet; ask a member to run \"tallyboard member admit challenge\" again, with the sample beside the file", challenge)
 }
 

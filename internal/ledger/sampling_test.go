@@ -9,7 +9,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -50,7 +52,7 @@ func TestStridesFollowTheSampleAndWhatFits(t *testing.T) {
 	wantStrides(t, "that model at a smaller hospital", at("h3", large), 40, 40)
 	wantStrides(t, "that model where it fits", at("h0", large), 34, 34)
 	countReports(c, seatsUpTo(0, 5), large.Number)
-	wantStrides(t, "that model's score", &wire.Tally{Sampling: ledgertest.Must(ledger.RowOf(c.Tally(large.Number))).Sampling}, 100, 100)
+	wantStrides(t, "that model's score", &wire.Tally{Sampling: ledgertest.Must(state.RowOf(c.Tally(large.Number))).Sampling}, 100, 100)
 	wantStrides(t, "a sample of every record", offer(c, c.Quorum(), "small", "a", roomFor(5000)), 1, 1)
 	wantStrides(t, "no sample", offer(c, c.Quorum(), "all", "a", roomFor(5000)), 1, 1)
 	wantStrides(t, "no sample, and no room", at("h4", offer(c, c.Quorum(), "all", "b", roomFor(4999))), 2, 2)
@@ -88,31 +90,31 @@ func TestNoSampleIsDrawnUnlessTheThresholdIsOverTwiceTheLiars(t *testing.T) {
 	}
 }
 
-func sampledTally(members int) (*ledgertest.Consortium, *ledger.Form) {
+func sampledTally(members int) (*ledgertest.Consortium, *form.Form) {
 	c := ledgertest.New(members)
 	c.Launch(samplingSpec(c, "sepsis", 300), tenThousand, "ada")
 	return c, ledgertest.Must(c.View().Form(offer(c, c.Quorum(), "sepsis", "a", roomFor(5000)), "h0"))
 }
 
 func TestACoinOutlastsAChangeOfMembers(t *testing.T) {
-	c, form := sampledTally(4)
-	digest, before := wire.Hash(nil), ledger.Sharing(form.Key)
-	toss := func(form *ledger.Form) (coin.Value, []byte) {
+	c, f := sampledTally(4)
+	digest, before := wire.Hash(nil), form.Sharing(f.Key)
+	toss := func(f *form.Form) (coin.Value, []byte) {
 		var sent []tally.SentShare
 		for _, member := range c.Everyone() {
-			sent = append(sent, tally.SentShare{Member: member, Bytes: c.CoinAnswer(form.Tally.Number, 0, member, digest).Share})
+			sent = append(sent, tally.SentShare{Member: member, Bytes: c.CoinAnswer(f.Tally.Number, 0, member, digest).Share})
 		}
-		toss := ledgertest.Must(form.Toss(ledger.Sharing(form.Key), digest))
+		toss := ledgertest.Must(f.Toss(form.Sharing(f.Key), digest))
 		shares, _ := toss.CheckShares(sent)
 		value, proof, err := toss.Combine(shares)
 		return value, ledgertest.Must(proof, err)
 	}
-	first, proof := toss(form)
+	first, proof := toss(f)
 	c.Change(c.Replacement(0, 4))
-	form = ledgertest.Must(c.View().Form(form.Tally, "h0"))
-	second, _ := toss(form)
-	values, errs := coin.Verify([]coin.Claim{{Toss: ledgertest.Must(form.Toss(before, digest)), Proof: proof}})
-	if ledger.Sharing(form.Key) == before || second != first || values[0] != first {
+	f = ledgertest.Must(c.View().Form(f.Tally, "h0"))
+	second, _ := toss(f)
+	values, errs := coin.Verify([]coin.Claim{{Toss: ledgertest.Must(f.Toss(before, digest)), Proof: proof}})
+	if form.Sharing(f.Key) == before || second != first || values[0] != first {
 		t.Errorf("the coin was %x and is %x, and its old proof gives %x (%v)", first, second, values[0], errs[0])
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -138,7 +139,7 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 		fact("hospital", uint32(n), "is admitted")
 	}
 	for _, name := range directory.Challenges {
-		spec, panel := ledgertest.Must(v.Challenge(name)).Spec, ledgertest.Must(v.Panel(ledger.TestPanel(name)))
+		spec, panel := ledgertest.Must(v.Challenge(name)).Spec, ledgertest.Must(v.Panel(form.TestPanel(name)))
 		if spec.OpensMs+spec.ClosesMs > 0 {
 			fact(name+" is "+string(ledger.PhaseOf(ledgertest.Must(v.Challenge(name))))+" with", uint32(len(panel.Seats)), "hospitals")
 		}
@@ -156,7 +157,7 @@ func (s *scenario) facts(fact func(kind string, n uint32, now string)) {
 		}
 		for seat, sits := range panel.Seats {
 			hospital, now := ledgertest.Must(v.Hospital(sits.Hospital)), "present"
-			if duty := ledger.DutyOn(hospital, ledger.TestPanel(name)); ledger.Stalled(duty, spec, s.Faulty()) {
+			if duty := ledger.DutyOn(hospital, form.TestPanel(name)); ledger.Stalled(duty, spec, s.Faulty()) {
 				now = "stalled"
 			} else if ledger.Absent(hospital, duty, spec, s.Faulty()) {
 				now = "silent"

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -140,7 +140,7 @@ func TestSearchesAfterARevocationAreRationedAndHoldNoFirstScore(t *testing.T) {
 	s := newSplitStage("sepsis", "stroke", "falls")
 	patches := func() (n int) {
 		for _, name := range s.challenges {
-			n += len(lt.Must(s.View().Panel(ledger.TestPanel(name))).Patches)
+			n += len(lt.Must(s.View().Panel(form.TestPanel(name))).Patches)
 		}
 		return n
 	}

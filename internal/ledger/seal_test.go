@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -34,7 +34,7 @@ func TestABlockSearchesForOnePatchAtMost(t *testing.T) {
 	for range 200 {
 		c.BlockAt(c.At.TimeMs+500, c.NextProposer())
 		before := patches
-		patches = len(ledgertest.Must(c.View().Panel(ledger.TestPanel("sepsis"))).Patches)
+		patches = len(ledgertest.Must(c.View().Panel(form.TestPanel("sepsis"))).Patches)
 		if patches > before+1 {
 			t.Fatalf("one block made %d patches", patches-before)
 		}

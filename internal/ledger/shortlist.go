@@ -3,14 +3,12 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A final for a shortlist begins when its organiser names the teams. The rules do not pick them: they have no ranking,
 // scores may be pending at the close, and only people know who is eligible. Each team's model was fixed at the close all the same.
-
-// MaxShortlist keeps a shortlist within one entry, however long its names.
-const MaxShortlist = 2000
 
 // ShortlistDueMs returns when a final that has had no shortlist begins for every team, since an organiser may lose its key or its interest.
 func ShortlistDueMs(spec *wire.ChallengeSpec) int64 {
@@ -36,7 +34,7 @@ func (s *step) shortlist(author []byte, list *wire.Shortlist) error {
 	if err != nil {
 		return err
 	}
-	spec, final := challenge.Spec, finals.get(s.View, list.Challenge)
+	spec, final := challenge.Spec, state.Finals.Get(s.View, list.Challenge)
 	switch {
 	case spec.FinalShortlist == 0:
 		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "the terms of %s have no final_shortlist", spec.Name)
@@ -51,7 +49,7 @@ func (s *step) shortlist(author []byte, list *wire.Shortlist) error {
 	}
 	named := map[string]bool{}
 	for _, name := range list.Teams {
-		if EntrantOf(teams.get(s.View, name), spec.Name) == nil {
+		if state.EntrantOf(state.Teams.Get(s.View, name), spec.Name) == nil {
 			return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "no team named %.60q has submitted to %s", name, spec.Name)
 		}
 		if named[name] {

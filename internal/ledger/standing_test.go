@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -73,7 +75,7 @@ func (c *contest) settle() {
 
 // publish has the first member lie about the merit.
 func (c *contest) publish(t *wire.Tally) {
-	panel, row := lt.Must(c.View().Panel(t.Panel)), lt.Must(ledger.RowOf(t))
+	panel, row := lt.Must(c.View().Panel(t.Panel)), lt.Must(state.RowOf(t))
 	var half uint64
 	for _, seat := range t.Seal.Cohort {
 		half += panel.Seats[seat].Records / 2
@@ -82,19 +84,19 @@ func (c *contest) publish(t *wire.Tally) {
 	row.Counts = []uint64{right, half - right, half - right, right}
 	merit := board.Merit(lt.Must(score.Of(c.spec, panel, row)), c.spec.RankBy)
 	c.Accept(lt.Each(c.Quorum(), func(member uint32) []byte {
-		d := &wire.Decryption{Tally: t.Number, Counts: row.Counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(lt.Must(c.View().Terms(t)).Key), Merit: merit}
+		d := &wire.Decryption{Tally: t.Number, Counts: row.Counts, ShareSet: wire.Hash(nil), Sharing: form.Sharing(lt.Must(c.View().Terms(t)).Key), Merit: merit}
 		if member == 0 {
 			d.Merit = -merit
 		}
 		return c.Vouch(member, &wire.Vouch{Decryptions: []*wire.Decryption{d}})
 	})...)
-	c.scores = append(c.scores, lt.Must(score.Of(c.spec, panel, lt.Must(ledger.RowOf(c.Tally(t.Number))))))
+	c.scores = append(c.scores, lt.Must(score.Of(c.spec, panel, lt.Must(state.RowOf(c.Tally(t.Number))))))
 	c.watch()
 }
 
 // idle lets an absence last.
 func (c *contest) idle() {
-	c.Rest(ledger.LastingMs(c.spec))
+	c.Rest(form.LastingMs(c.spec))
 	c.settle()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -56,7 +57,7 @@ func TestWhoeverIsAwayHoldsAShareAndLiarsCanBeReplaced(t *testing.T) {
 func TestADealFitsAmongTheMostMembersAndNothingElseMayBeAsLarge(t *testing.T) {
 	c := lt.Found(identity.MaxMembers, identity.Quorum(identity.MaxMembers))
 	deal := c.Dealing(0)
-	if len(deal) <= ledger.MaxEntryBytes || len(deal) > ledger.MaxDealBytes(identity.MaxMembers) {
+	if len(deal) <= form.MaxEntryBytes || len(deal) > ledger.MaxDealBytes(identity.MaxMembers) {
 		t.Fatalf("a deal has %d bytes", len(deal))
 	}
 	c.Accept(deal)
@@ -68,7 +69,7 @@ func TestADealFitsAmongTheMostMembersAndNothingElseMayBeAsLarge(t *testing.T) {
 	}
 	few := lt.Found(12, 9)
 	for name, verdict := range map[string]error{
-		"a vouch as large as a deal": c.Block(c.Vouch(0, &wire.Vouch{Shared: make([]uint64, ledger.MaxEntryBytes)})).Verdicts[0],
+		"a vouch as large as a deal": c.Block(c.Vouch(0, &wire.Vouch{Shared: make([]uint64, form.MaxEntryBytes)})).Verdicts[0],
 		"a deal over its own limit":  c.Block(dealOf(c, ledger.MaxDealBytes(identity.MaxMembers))).Verdicts[0],
 		"a large deal among twelve":  few.Block(dealOf(few, dkg.DealSize(200, 200))).Verdicts[0],
 	} {

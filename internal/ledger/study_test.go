@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -29,12 +30,12 @@ func TestAStudyOfOneModelSpendsItsWholeBudget(t *testing.T) {
 		}
 		s.Accept(s.Vouches(s.Quorum(), vouch)...)
 		s.Publish(number)
-		score, layout := s.Tally(number), ledger.Layout(terms)
+		score, layout := s.Tally(number), form.Layout(terms)
 		if least := map[uint32]uint64{20: 0.995e9, 12: 0.8e9}[present]; score.Result == nil || score.Seal.Spent > 1e9 || score.Seal.Spent < least || (score.Widenings > 0) != (present < 20) {
 			t.Fatalf("with %d hospitals the tally is %v", present, score)
 		}
 		widths, places := layout.NoiseWidths(layout.Width(score.NoiseWidth)), layout.NoisedPlaces()
-		for j, noise := range ledger.SignedCounts(layout, lt.Must(ledger.RowOf(score))) {
+		for j, noise := range form.SignedCounts(layout, lt.Must(state.RowOf(score))) {
 			for _, seat := range cohort {
 				noise -= int64(s.Counts(number, seat)[places[j]])
 			}
@@ -53,13 +54,13 @@ func TestAStudyHasFewScoresAndSumsThatCanBeDecrypted(t *testing.T) {
 		return spec
 	}
 	good := study(c, 15, 1e9)
-	if ledger.CheckSpec(good) != nil || ledger.CheckSpec(study(c, 16, 1e9)) == nil || ledger.CheckSpec(withCosts(study(c, 1, 10))) == nil {
+	if form.CheckSpec(good) != nil || form.CheckSpec(study(c, 16, 1e9)) == nil || form.CheckSpec(withCosts(study(c, 1, 10))) == nil {
 		t.Error("it must take 15 scores, and refuse 16, and noise that no report could prove")
 	}
-	if most := ledger.MostRecordsInAll(good, 100); most*1024+100*ledger.SizeNoise(good, 0).Width.Bound() > tally.MaxCount || most < 67e6 {
+	if most := form.MostRecordsInAll(good, 100); most*1024+100*form.SizeNoise(good, 0).Width.Bound() > tally.MaxCount || most < 67e6 {
 		t.Errorf("a study may have %d records", most)
 	}
-	if ledger.CheckWidth(good, 31) == nil || ledger.CheckWidth(good, 32) != nil {
+	if form.CheckWidth(good, 31) == nil || form.CheckWidth(good, 32) != nil {
 		t.Error("the least sigma is not 32")
 	}
 }
@@ -83,7 +84,7 @@ func TestAStudysNoiseIsNarrowedWhenItsHospitalsReturn(t *testing.T) {
 	s, number := widenedStudy(t)
 	wide := s.Tally(number)
 	s.report(number, firstSeats(10)...)
-	if narrow := s.Tally(number); narrow.Seal != nil || ledger.AttemptOf(narrow) <= ledger.AttemptOf(wide) || len(lt.Must(s.View().Progress(number)).Candidates) > 0 {
+	if narrow := s.Tally(number); narrow.Seal != nil || form.AttemptOf(narrow) <= form.AttemptOf(wide) || len(lt.Must(s.View().Progress(number)).Candidates) > 0 {
 		t.Fatalf("with noise for five and reports from ten, the tally is %v", narrow)
 	}
 	s.report(number, firstSeats(10)...)

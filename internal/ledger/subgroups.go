@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -30,7 +32,7 @@ func rangesOf(spec *wire.ChallengeSpec, seats []*wire.Seat) [][]cohort.Range {
 	if len(seats) == 0 || len(seats[0].Subgroups) == 0 {
 		return nil
 	}
-	layout, ranges := Layout(spec), make([][]cohort.Range, len(seats[0].Subgroups))
+	layout, ranges := form.Layout(spec), make([][]cohort.Range, len(seats[0].Subgroups))
 	for _, seat := range seats {
 		for subgroup, stated := range seat.Subgroups {
 			least, most := layout.SubgroupRange(stated, seat.Records)
@@ -58,7 +60,7 @@ func (c *cohorts) byPlace(spec *wire.ChallengeSpec, panel *wire.Panel, seats []u
 
 // addSubgroups completes the rule of a panel, which knows only whole sets of records so far.
 func (v *View) addSubgroups(c *cohorts, name string) {
-	spec := v.specOf(name)
+	spec := v.SpecOf(name)
 	if c.panel.SharedHistory == "" {
 		c.Subgroups = rangesOf(spec, c.panel.Seats)
 		c.own = c.Rule
@@ -68,24 +70,24 @@ func (v *View) addSubgroups(c *cohorts, name string) {
 	c.own.Subgroups = c.byPlace(spec, c.panel, allSeats(c.panel))
 	c.WholeCells = len(spec.Groupings) > 0 && spec.SameRecordsAs != ""
 	for _, sharer := range append(v.othersOnRecords(spec), spec) {
-		if len(sharer.Groupings) == 0 || (isFinal(name) && !HasFinal(sharer)) {
+		if len(sharer.Groupings) == 0 || (isFinal(name) && !form.HasFinal(sharer)) {
 			continue
 		}
-		panel := TestPanel(sharer.Name)
+		panel := form.TestPanel(sharer.Name)
 		if isFinal(name) {
-			panel = FinalPanel(sharer.Name)
+			panel = form.FinalPanel(sharer.Name)
 		}
 		c.makesNoPatches = true
-		c.Subgroups = append(c.Subgroups, c.byPlace(sharer, panels.must(v, panel), v.summedOn(panel))...)
+		c.Subgroups = append(c.Subgroups, c.byPlace(sharer, state.Panels.Must(v, panel), v.summedOn(panel))...)
 	}
 }
 
 // summedOn returns the seats of the cells that a panel has joined, rising.
 func (v *View) summedOn(panel string) []uint32 {
 	if isFinal(panel) {
-		return finals.get(v, ChallengeOf(panel)).GetCohort()
+		return state.Finals.Get(v, form.ChallengeOf(panel)).GetCohort()
 	}
-	return celled(panels.must(v, panel))
+	return celled(state.Panels.Must(v, panel))
 }
 
 // widestJoining is [cohorts.widest] for a panel that may join further cells of a shared history.

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,14 +28,14 @@ func byAge(spec *wire.ChallengeSpec) *wire.ChallengeSpec {
 
 // enrolWard returns what a hospital's own program would sign to enrol a ward.
 func enrolWard(c *lt.Consortium, hospital, panel string, w ward) *wire.Enrol {
-	challenge := lt.Must(c.View().Challenge(ledger.ChallengeOf(panel)))
-	layout, kinds := ledger.Layout(challenge.Spec), make([]int, w[0]+w[1])
+	challenge := lt.Must(c.View().Challenge(form.ChallengeOf(panel)))
+	layout, kinds := form.Layout(challenge.Spec), make([]int, w[0]+w[1])
 	for i := w[0]; i < len(kinds) && layout.Subgroups() > 0; i++ {
 		kinds[i] = 2
 	}
 	layout.Stated = lt.Must(layout.RoundSubgroups(kinds, func(subgroup int) uint64 { return uint64(wire.Hash([]byte(hospital))[subgroup]) }))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash([]byte(hospital)), Records: uint64(len(kinds)), Subgroups: layout.Stated}
-	statement := lt.Must(ledger.EnrolmentStatement(c.Trust.ID, panel, challenge.Spec, e))
+	statement := lt.Must(form.EnrolmentStatement(c.Trust.ID, panel, challenge.Spec, e))
 	proved := lt.Must(tallyprover.Enrol(lt.Must(c.View().Key(challenge.KeyEpoch)), statement, lt.Must(layout.EnrolmentCounts(kinds)), c.Key(hospital).Derive("test enrolment")))
 	return &wire.Enrol{Panel: panel, Commitment: e.Commitment, Records: e.Records, ClassCounts: proved, Subgroups: e.Subgroups}
 }
@@ -49,10 +50,10 @@ func seatWard(c *lt.Consortium, spec *wire.ChallengeSpec, i int, w ward) {
 	if _, err := c.View().Hospital(hospital); err != nil {
 		c.Pass(c.HospitalMotion(hospital))
 	}
-	if ledger.HasFinal(spec) {
-		c.Accept(signEnrol(c, hospital, enrolWard(c, hospital, ledger.FinalPanel(spec.Name), w)))
+	if form.HasFinal(spec) {
+		c.Accept(signEnrol(c, hospital, enrolWard(c, hospital, form.FinalPanel(spec.Name), w)))
 	}
-	c.Accept(signEnrol(c, hospital, enrolWard(c, hospital, ledger.TestPanel(spec.Name), w)))
+	c.Accept(signEnrol(c, hospital, enrolWard(c, hospital, form.TestPanel(spec.Name), w)))
 }
 
 func launchWards(c *lt.Consortium, spec *wire.ChallengeSpec, all []ward) {

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -44,11 +45,11 @@ func TestASumsNoiseIsWidenedWithItsTallys(t *testing.T) {
 	}
 	s.Accept(s.Vouches(s.Quorum(), vouch)...)
 	s.Publish(number)
-	tally, layout := s.Tally(number), ledger.Layout(terms)
+	tally, layout := s.Tally(number), form.Layout(terms)
 	if tally.Result == nil || tally.Widenings == 0 {
 		t.Fatalf("the tally is %v", tally)
 	}
-	signed := ledger.SignedCounts(layout, lt.Must(ledger.RowOf(tally)))
+	signed := form.SignedCounts(layout, lt.Must(state.RowOf(tally)))
 	noise := float64(signed[len(signed)-1])
 	for _, seat := range tally.Seal.Cohort {
 		noise -= float64(s.Counts(number, seat)[layout.Decrypted()])

@@ -2,143 +2,22 @@ package ledger
 
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// View reads the state at one checkpoint. It is cheap to make, remembers what it has read,
-// and is for one goroutine.
-//
-// A method that finds no such record returns a wire.Refusal with REASON_NOT_FOUND.
-// Over a state proof, that absence is proved.
-type View struct {
-	at      *wire.Checkpoint
-	state   merkle.Reader
-	records map[string]*record
-	under   *View // if set, this view is a scratch copy of that one, and is never written back
+// View reads the state at one checkpoint, and also says what the rules make of it, such as why a score waits.
+type View struct{ *state.View }
+
+// NewView is [state.NewView] with the rules.
+func NewView(at *wire.Checkpoint, stored merkle.Reader) *View {
+	return &View{state.NewView(at, stored)}
 }
 
-// NewView returns a view of state, which is a merkle.Tree or a merkle.Partial.
-func NewView(at *wire.Checkpoint, state merkle.Reader) *View {
-	return &View{at: at, state: state, records: map[string]*record{}}
-}
+// Fresh is [state.View.Fresh] with the rules.
+func (v *View) Fresh() *View { return &View{v.View.Fresh()} }
 
-// Fresh returns a view of the same state that has read nothing, for a scan that must not keep every record.
-func (v *View) Fresh() *View { return NewView(v.at, v.state) }
-
-// MoveTo returns a view of a later state, in which only the records with these keys differ.
-// It takes over what v has read of the others, so v must not be used again.
-func (v *View) MoveTo(at *wire.Checkpoint, state merkle.Reader, changed []string) *View {
-	for _, key := range changed {
-		delete(v.records, key)
-	}
-	return &View{at: at, state: state, records: v.records}
-}
-
-// At returns the checkpoint whose state this is.
-func (v *View) At() *wire.Checkpoint { return v.at }
-
-// Roster returns the members.
-func (v *View) Roster() (_ *wire.Roster, err error) {
-	defer catch(&err)
-	return rosters.must(v, only), nil
-}
-
-// Directory returns the names of hospitals and challenges.
-func (v *View) Directory() (_ *wire.Directory, err error) {
-	defer catch(&err)
-	return directories.edit(v, only), nil
-}
-
-// Agenda returns the ledger's unfinished business.
-func (v *View) Agenda() (_ *wire.Agenda, err error) {
-	defer catch(&err)
-	return agendas.edit(v, only), nil
-}
-
-// Party returns the owner of a key.
-func (v *View) Party(key []byte) (*wire.Party, error) {
-	return parties.find(v, bytesID(key), "this key is unknown to the consortium")
-}
-
-// HospitalName returns the name of the hospital that has a key. It takes a revoked key too,
-// since a seal may hold a report from before the revocation.
-func (v *View) HospitalName(key []byte) (string, error) {
-	party, err := v.Party(key)
-	if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
-		return "", err
-	}
-	if party.GetRole() != wire.Role_ROLE_HOSPITAL {
-		return "", wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this key is not an admitted hospital's; send its card to the members")
-	}
-	return party.Name, nil
-}
-
-// Ballot returns the approvals of a motion that stand.
-func (v *View) Ballot(motionID []byte) (_ *wire.Ballot, err error) {
-	defer catch(&err)
-	return standing(ballots.edit(v, bytesID(motionID)), v.at.TimeMs), nil
-}
-
-// Hospital returns an admitted hospital.
-func (v *View) Hospital(name string) (*wire.Hospital, error) {
-	return hospitals.find(v, name, "no hospital named %.60q has been admitted; ask the members, or if that is done, wait for them", name)
-}
-
-// Team returns the team that owns a key.
-func (v *View) Team(key []byte) (_ *wire.Team, err error) {
-	defer catch(&err)
-	party := parties.get(v, bytesID(key))
-	if party.GetRole() != wire.Role_ROLE_TEAM {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "unknown team; send your card to a challenge's organiser and ask to be invited")
-	}
-	return teams.must(v, party.Name), nil
-}
-
-// Challenge returns an admitted challenge.
-func (v *View) Challenge(name string) (*wire.Challenge, error) {
-	return challenges.find(v, name, "there is no challenge named %.60q; \"tallyboard challenge list\" shows them", name)
-}
-
-// Panel returns the hospitals enrolled under a panel's name.
-func (v *View) Panel(name string) (*wire.Panel, error) {
-	return panels.find(v, name, "there is no panel %.80q; check that its challenge has been admitted", name)
-}
-
-// Enrolment returns what a hospital committed to on a panel.
-func (v *View) Enrolment(panel, hospital string) (*wire.Enrolment, error) {
-	return enrolments.find(v, pairID(panel, hospital), "%.60s has not enrolled in %.80s", hospital, panel)
-}
-
-// Tally returns a tally by its number.
-func (v *View) Tally(number uint64) (*wire.Tally, error) {
-	return tallies.find(v, numberID(number), "there is no tally %d", number)
-}
-
-// Submission returns the tally of a saved submission.
-func (v *View) Submission(id []byte) (*wire.Tally, error) {
-	number, err := submissions.find(v, bytesID(id), "no submission %.32x is saved; check the id, or send it again", id)
-	if err != nil {
-		return nil, err
-	}
-	return v.Tally(number.Tally)
-}
-
-// Progress returns the vouching on a tally. It is empty once the tally is published.
-func (v *View) Progress(number uint64) (_ *wire.Progress, err error) {
-	defer catch(&err)
-	return progresses.edit(v, numberID(number)), nil
-}
-
-// Lie returns recorded misconduct. Lies are numbered from 1 to the directory's count.
-func (v *View) Lie(number uint64) (*wire.Lie, error) {
-	return lies.find(v, numberID(number), "there is no lie %d on record", number)
-}
-
-func (t table[T, P]) find(v *View, id, notFound string, args ...any) (m P, err error) {
-	defer catch(&err)
-	m = t.get(v, id)
-	if m == nil {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, notFound, args...)
-	}
-	return m, nil
+// MoveTo is [state.View.MoveTo] with the rules.
+func (v *View) MoveTo(at *wire.Checkpoint, stored merkle.Reader, changed []string) *View {
+	return &View{v.View.MoveTo(at, stored, changed)}
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -14,7 +14,7 @@ import (
 func TestAJobThatNoQuorumHasRoomForHoldsNothingForEver(t *testing.T) {
 	s := &stage{Consortium: trainers().Clone()}
 	spec := titled("too large", 10)
-	id := ledger.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
+	id := state.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
 	room := &wire.Vouch{Jobs: [][]byte{id}}
 	s.Accept(s.Train("ada", spec), s.Vouch(0, room), s.Vouch(1, room))
 	wantJobRefusal(t, s.Consortium, s.Train("bob", titled("", 1)), wire.Reason_REASON_NOT_ALLOWED, "budget")
@@ -29,11 +29,11 @@ func TestAJobThatNoQuorumHasRoomForHoldsNothingForEver(t *testing.T) {
 		late.BlockAt(late.At.TimeMs+500, late.NextProposer())
 	}
 	if job := late.Job(id); job.Waits || job.Ended != nil {
-		t.Fatalf("with a quorum's word, the job waits or has ended: %s", ledger.WhyStopped(job))
+		t.Fatalf("with a quorum's word, the job waits or has ended: %s", state.WhyStopped(job))
 	}
 
 	s.wait(20*time.Second, ended)
-	if why := ledger.WhyStopped(s.Job(id)); !ended() || !strings.Contains(why, "room") {
+	if why := state.WhyStopped(s.Job(id)); !ended() || !strings.Contains(why, "room") {
 		t.Fatalf("the job still waits, or says %q", why)
 	}
 	wantNoTraining(t, s.Consortium)
@@ -45,13 +45,13 @@ func TestAJobThatNoQuorumHasRoomForHoldsNothingForEver(t *testing.T) {
 func TestOneProposerCannotStopAJobByLeavingItsVouchesOut(t *testing.T) {
 	s := &stage{Consortium: trainers().Clone()}
 	spec := titled("small", 2)
-	id := ledger.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
+	id := state.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
 	s.Accept(s.Train("ada", spec))
 	for range 6 * 120 {
 		s.BlockAt(s.At.TimeMs+500, 3)
 	}
 	if job := s.Job(id); job.Ended != nil {
-		t.Fatalf("the job has stopped: %s", ledger.WhyStopped(job))
+		t.Fatalf("the job has stopped: %s", state.WhyStopped(job))
 	}
 
 	// An honest member's block ends the wait, one way or the other.
@@ -63,7 +63,7 @@ func TestOneProposerCannotStopAJobByLeavingItsVouchesOut(t *testing.T) {
 	room := &wire.Vouch{Jobs: [][]byte{id}}
 	s.BlockAt(s.At.TimeMs+500, 0, s.Vouch(0, room), s.Vouch(1, room), s.Vouch(2, room))
 	if job := s.Job(id); job.Waits || job.Ended != nil {
-		t.Errorf("with a quorum's word, the job waits or has ended: %s", ledger.WhyStopped(job))
+		t.Errorf("with a quorum's word, the job waits or has ended: %s", state.WhyStopped(job))
 	}
 }
 
@@ -71,7 +71,7 @@ func TestOneProposerCannotStopAJobByLeavingItsVouchesOut(t *testing.T) {
 func TestARetiredLiarAndItsSuccessorCannotStopAJob(t *testing.T) {
 	s := &stage{Consortium: trainers().Clone()}
 	spec := titled("small", 2)
-	id := ledger.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
+	id := state.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
 	s.Accept(s.Train("ada", spec))
 	change := s.Replacement(0, 4)
 	s.Accept(lt.Each(s.Quorum(), func(m uint32) []byte { return s.Approve(m, lt.ChangeMotion(change)) })...)
@@ -85,7 +85,7 @@ func TestARetiredLiarAndItsSuccessorCannotStopAJob(t *testing.T) {
 		s.BlockAt(s.At.TimeMs+500, 0)
 	}
 	if job := s.Job(id); s.At.Roster != 1 || job.Ended != nil {
-		t.Fatalf("the roster is %d, and the job says %q", s.At.Roster, ledger.WhyStopped(job))
+		t.Fatalf("the roster is %d, and the job says %q", s.At.Roster, state.WhyStopped(job))
 	}
 	s.BlockAt(s.At.TimeMs+500, 1)
 	if s.Job(id).Ended == nil {

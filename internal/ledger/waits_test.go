@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -179,7 +180,7 @@ func TestANewPolicyEndsOnlyTheJobsThatItCannotAllow(t *testing.T) {
 		c := trainers().Clone()
 		large, small := c.Start("ada", titled("", 6)), c.Start("bob", titled("", 1))
 		c.Accept(c.Consent("h0", "sepsis", policy))
-		spent := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), ledger.TrainingPanel("sepsis")).Spent
+		spent := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), form.TrainingPanel("sepsis")).Spent
 		if c.Job(large).Seats[0] == 0 || c.Job(small).Seats[0] != 0 || spent != roundCost {
 			t.Errorf("%s: the jobs have the seats %v and %v", name, c.Job(large).Seats, c.Job(small).Seats)
 		}

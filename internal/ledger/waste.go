@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -66,16 +67,16 @@ func (s *step) withinAllowance(author []byte, entry *wire.Entry, size int, rule 
 		return err
 	}
 	allowance.Bytes = uint32(used)
-	allowances.put(s.View, bytesID(account), allowance)
+	state.Allowances.Put(s.View, state.BytesID(account), allowance)
 	return nil
 }
 
 // allowanceOf returns what a key has used today. A change to it must be put back.
 func (s *step) allowanceOf(key []byte) *wire.Allowance {
-	if allowance := allowances.get(s.View, bytesID(key)); allowance != nil && allowance.Day == Day(s.at.TimeMs) {
+	if allowance := state.Allowances.Get(s.View, state.BytesID(key)); allowance != nil && allowance.Day == Day(s.At().TimeMs) {
 		return allowance
 	}
-	return &wire.Allowance{Day: Day(s.at.TimeMs)}
+	return &wire.Allowance{Day: Day(s.At().TimeMs)}
 }
 
 // loneAccounts returns the names of a member's allowance, and of the one that it has for a team.
@@ -100,10 +101,10 @@ func (s *step) countLone(offer *wire.Offer) {
 		if len(offer.Vouchers) == s.faulty+1 && allowance.LoneOffers > 0 {
 			allowance.LoneOffers--
 		}
-		allowances.put(s.View, bytesID(key), allowance)
+		state.Allowances.Put(s.View, state.BytesID(key), allowance)
 	}
 	if s.allowanceOf(forTeam).LoneOffers == 0 {
-		allowances.remove(s.View, bytesID(forTeam))
+		state.Allowances.Remove(s.View, state.BytesID(forTeam))
 	}
 }
 
@@ -156,7 +157,7 @@ func (s *step) beginsWithEnoughNews(member uint32, vouch *wire.Vouch, all int) b
 		if i > 0 && (ref.Tally != vouch.Reports[0].Tally || ref.Seat <= vouch.Reports[i-1].Seat) {
 			return false
 		}
-		if t, _, _ := s.locate(ref); t != nil && t.Seal == nil && isNews(progresses.edit(s.View, numberID(t.Number)), member, ref) {
+		if t, _, _ := s.locate(ref); t != nil && t.Seal == nil && isNews(state.Progresses.Edit(s.View, state.NumberID(t.Number)), member, ref) {
 			counted += proto.Size(&wire.Vouch{Reports: vouch.Reports[i : i+1]})
 		}
 		if !isPadded(counted, all) {
@@ -167,14 +168,12 @@ func (s *step) beginsWithEnoughNews(member uint32, vouch *wire.Vouch, all int) b
 }
 
 // scratch returns a step whose changes are thrown away.
-func (v *View) scratch() *step {
-	return newStep(&View{at: v.at, records: map[string]*record{}, under: v})
-}
+func (v *View) scratch() *step { return newStep(&View{v.Scratch()}) }
 
 // Trim returns the items of a member's vouch that would count now. A member whose vouch was refused as padded sends
 // those by themselves. Otherwise liars who are quick on all reports but one could make its word on that one count for nothing.
 func (v *View) Trim(member uint32, vouch *wire.Vouch) (_ *wire.Vouch, err error) {
-	defer catch(&err)
+	defer state.Catch(&err)
 	trimmed := new(wire.Vouch)
 	for item := range v.scratch().countItems(member, vouch) {
 		proto.Merge(trimmed, item)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -14,7 +16,7 @@ import (
 
 // widen begins a tally again, with noise that its own share pays for over most of a cohort of so many hospitals.
 func (s *step) widen(t *wire.Tally, hospitals int) {
-	t.NoiseWidth = max(uint32(sizeNoise(s.specOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1)
+	t.NoiseWidth = max(uint32(form.SizeNoiseFor(s.SpecOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1)
 	t.Widenings++
 	s.forgetReports(t)
 }
@@ -24,7 +26,7 @@ const maxNarrowings = 2
 
 // mayBeNarrowed reports whether a tally is a study's, and began under rules that narrow noise.
 func (v *View) mayBeNarrowed(t *wire.Tally) bool {
-	return t.ReportFormat >= 3 && drawsOnPanel(t) && t.Entered == 0 && v.specOf(t.Panel).Noise.Study
+	return t.ReportFormat >= 3 && drawsOnPanel(t) && t.Entered == 0 && v.SpecOf(t.Panel).Noise.Study
 }
 
 // narrow begins a study's tally again, if its cohort has grown to need a tenth less noise than it was widened to. A study has no second try.
@@ -32,7 +34,7 @@ func (s *step) narrow(t *wire.Tally, hospitals int) (narrowed bool) {
 	if t.Widenings == 0 || !s.mayBeNarrowed(t) || t.AskedAgain%(maxNarrowings+1) == maxNarrowings {
 		return false
 	}
-	width := uint32(SizeNoise(s.specOf(t.Panel), hospitals).Width)
+	width := uint32(form.SizeNoise(s.SpecOf(t.Panel), hospitals).Width)
 	if 10*uint64(width) > 9*uint64(t.NoiseWidth) {
 		return false
 	}
@@ -42,20 +44,9 @@ func (s *step) narrow(t *wire.Tally, hospitals int) (narrowed bool) {
 	return true
 }
 
-// An Attempt tells apart the times that a tally has asked for reports. It rises with each widening, each narrowing and each recovery.
-type Attempt uint64
-
-// AttemptOf returns the attempt that a tally is at, or that a report, a reference to one, or a duty names.
-func AttemptOf(of interface {
-	GetNoiseWidth() uint32
-	GetAskedAgain() uint32
-}) Attempt {
-	return Attempt(of.GetAskedAgain())<<32 | Attempt(of.GetNoiseWidth())
-}
-
 // forgetReports has every hospital owe a tally again.
 func (s *step) forgetReports(t *wire.Tally) {
-	progress := progresses.edit(s.View, numberID(t.Number))
+	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	progress.Candidates, progress.Held = nil, false
 	// No member would judge their evidence now. Lies that are on record stay there.
 	progress.Accusations = slices.DeleteFunc(progress.Accusations, func(a *wire.Accusation) bool { return !isOnRecord(a, s.faulty) })

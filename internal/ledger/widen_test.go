@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -61,7 +61,7 @@ func TestAReportFromBeforeAWideningNeitherCountsNorAccuses(t *testing.T) {
 		t.Errorf("the old report gets as far as the check of its proof: %v", err)
 	}
 	counts := s.Counts(number, 0)
-	if ledger.Layout(now.Spec).Noised() == 0 || slices.Equal(before.Noise(s.Key("h0"), counts), now.Noise(s.Key("h0"), counts)) {
+	if form.Layout(now.Spec).Noised() == 0 || slices.Equal(before.Noise(s.Key("h0"), counts), now.Noise(s.Key("h0"), counts)) {
 		t.Error("the noise is as before")
 	}
 }

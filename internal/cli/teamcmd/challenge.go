@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -100,7 +101,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
 	info.whyTooLarge = ledger.DescribeTooLarge(admitted.Spec, panel)
 	if len(panel.Seats) >= int(info.MinHospitals) && !info.Unbalanced {
-		info.whyLeftOut, info.wouldWait, err = foresee(ctx, c, admitted, ledger.TestPanel(name))
+		info.whyLeftOut, info.wouldWait, err = foresee(ctx, c, admitted, form.TestPanel(name))
 		if err != nil {
 			return nil, err
 		}
@@ -177,7 +178,7 @@ func (c *challengeInfo) writeNoise(w io.Writer) {
 		fmt.Fprintln(w, "noise\toff: scores are exact counts, from which a crafted model can read patients' records")
 		return
 	}
-	sigma := ledger.SizeNoise(c.spec, len(c.Hospitals)).Width.Sigma(max(len(c.Hospitals), int(c.MinHospitals)))
+	sigma := form.SizeNoise(c.spec, len(c.Hospitals)).Width.Sigma(max(len(c.Hospitals), int(c.MinHospitals)))
 	fmt.Fprintf(w, "noise\tsigma %.1f in each count, for %d teams with %d scores each; %s\n", sigma, c.Noise.Teams, c.Noise.ScoresPerTeam, c.Budget)
 	if most := c.Noise.Withdrawals; most > 0 {
 		fmt.Fprintf(w, "withdrawals\teach hospital may leave out up to %d records, for patients who ask for it\n", most)
@@ -200,7 +201,7 @@ func (c *challengeInfo) write(w io.Writer) {
 	if c.whyLeftOut != "" {
 		fmt.Fprintf(w, "\t%s\n", c.whyLeftOut)
 	}
-	if ledger.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)) {
+	if form.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)) {
 		fmt.Fprintf(w, "\twith fewer than %d, every score needs every hospital, and waits while one is away\n", 2*c.MinHospitals)
 	}
 	if len(c.Approvers) > 0 {
@@ -217,7 +218,7 @@ func (c *challengeInfo) write(w io.Writer) {
 		fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v, whatever a model's label\n", c.Classes[1], c.Threshold)
 	}
 	takes := fmt.Sprint("records of shape ", model.TaskOf(c.spec).Shape)
-	if ledger.HasBundles(c.spec) {
+	if form.HasBundles(c.spec) {
 		takes = "one patient, as the inputs below"
 	}
 	fmt.Fprintf(w, "a model\ttakes %s, in at most %d bytes and at a cost of at most %d\n", takes, c.MaxModelBytes, c.MaxModelCost)
@@ -232,8 +233,8 @@ func (c *challengeInfo) write(w io.Writer) {
 	if len(c.Shape) > 1 {
 		features = cli.Few(c.Features)
 	}
-	if ledger.HasLargeRecords(c.spec) && !ledger.HasBundles(c.spec) {
-		features = fmt.Sprintf("%d values; those of a PNG or JPEG file run from 0 to 255", ledger.RecordWidth(c.spec))
+	if form.HasLargeRecords(c.spec) && !form.HasBundles(c.spec) {
+		features = fmt.Sprintf("%d values; those of a PNG or JPEG file run from 0 to 255", form.RecordWidth(c.spec))
 	}
 	if c.SameRecordsAs != "" {
 		fmt.Fprintf(w, "records\tare those of %s\n", c.SameRecordsAs)
@@ -367,7 +368,7 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		}
 		if final, err := c.Final(ctx, args[0]); err == nil {
 			a.warnOfFinal(info.spec, final.Panel)
-			if why, _, _ := foresee(ctx, c, info.admitted, ledger.FinalPanel(args[0])); why != "" {
+			if why, _, _ := foresee(ctx, c, info.admitted, form.FinalPanel(args[0])); why != "" {
 				a.Note("warning: in the final, %s.", why)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -86,7 +87,7 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			sizes = []uint64{file.ExpectedRecords}
 		}
 		c := &checkedChallenge{
-			Name: spec.Name, Proof: outlook, Noise: challenge.FileOf(spec).Noise, Final: ledger.HasFinal(spec),
+			Name: spec.Name, Proof: outlook, Noise: challenge.FileOf(spec).Noise, Final: form.HasFinal(spec),
 			Forecasts: []*challenge.Forecast{}, spec: spec,
 		}
 		for i := 0; spec.Noise != nil && i < len(sizes); i++ {
@@ -149,7 +150,7 @@ func (c *checkedChallenge) write(w io.Writer) {
 	} else {
 		fmt.Fprintln(w, "No patient can withdraw unless their whole hospital does; to allow that, give the noise withdrawals.")
 	}
-	if layout := ledger.Layout(c.spec); layout.Sums() != nil {
+	if layout := form.Layout(c.spec); layout.Sums() != nil {
 		fmt.Fprintf(w, "Its losses are summed, so a hospital can enrol at most %d records.\n", layout.MostSummed(tally.MaxBound, 0, 0))
 	}
 	fmt.Fprintln(w, "Errors are one standard deviation, for a model of middling quality.")

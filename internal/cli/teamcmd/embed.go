@@ -15,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -43,7 +43,7 @@ in Python, which also joins the embeddings to your table. With no records, this 
 		if err != nil {
 			return err
 		}
-		m, err := model.AdmitEncoder(file, pinned, ledger.MaxModelBytes)
+		m, err := model.AdmitEncoder(file, pinned, form.MaxModelBytes)
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s cannot be the encoder: %v", args[0], err)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel/steponnx"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -67,7 +67,7 @@ With --submission, it is checked against the ledger, and has that submission's b
 		if m.IsPair() {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "submission %s compares two models; export each from a submission of its own", submission)
 		}
-		if err := durable.WriteFile(out, steponnx.Export(m.Model, model.TaskOf(spec).Shape, ledger.Scales(spec)), 0o644); err != nil {
+		if err := durable.WriteFile(out, steponnx.Export(m.Model, model.TaskOf(spec).Shape, form.Scales(spec)), 0o644); err != nil {
 			return fmt.Errorf("saving the integer model: %w", err)
 		}
 		report := &exportReport{File: out, Challenge: spec.Name, IntegerModel: hex.EncodeToString(m.Due.IntegerModel)}

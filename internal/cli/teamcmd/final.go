@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -117,8 +118,8 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
 		return info, nil // the key may be the organiser's, from a profile
 	}
-	entrant := ledger.EntrantOf(team, challenge)
-	info.Entered, info.Chosen = ledger.Entered(entrant), entrant.GetChosen() != 0
+	entrant := state.EntrantOf(team, challenge)
+	info.Entered, info.Chosen = state.Entered(entrant), entrant.GetChosen() != 0
 	if err != nil || info.Entered == 0 {
 		return info, err
 	}

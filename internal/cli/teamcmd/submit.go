@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -126,9 +127,9 @@ func readModel(path string) ([]byte, error) {
 		return nil, fmt.Errorf("reading the model: %w", err)
 	}
 	defer file.Close()
-	model, err := io.ReadAll(io.LimitReader(file, ledger.MaxModelBytes+1))
-	if len(model) > ledger.MaxModelBytes {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s is too large: no challenge allows a model of more than %d MiB", path, ledger.MaxModelBytes>>20)
+	model, err := io.ReadAll(io.LimitReader(file, form.MaxModelBytes+1))
+	if len(model) > form.MaxModelBytes {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s is too large: no challenge allows a model of more than %d MiB", path, form.MaxModelBytes>>20)
 	}
 	return model, err
 }

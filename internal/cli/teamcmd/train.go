@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -105,7 +105,7 @@ func (a *app) trainCheck() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		id := hex.EncodeToString(ledger.JobID(c.Founding.ID, c.Key.Public(), plan.Spec))
+		id := hex.EncodeToString(state.JobID(c.Founding.ID, c.Key.Public(), plan.Spec))
 		return a.Print(map[string]any{"job": id, "parameters": plan.Parameters, "rounds": plan.Spec.Rounds}, func(w io.Writer) {
 			fmt.Fprintf(w, "job\t%s\nparameters\t%d\nrounds\t%d\n", id, plan.Parameters, plan.Spec.Rounds)
 		})

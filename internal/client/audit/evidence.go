@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	longwork "github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -218,11 +219,11 @@ func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint3
 	if err != nil {
 		return err
 	}
-	sum, err := ledger.SumAsSigned(reports, signed)
+	sum, err := form.SumAsSigned(reports, signed)
 	if err != nil {
 		return err
 	}
-	share, err := ledger.VerifyShare(a.Trust.ID, roster, t, sum, signed)
+	share, err := form.VerifyShare(a.Trust.ID, roster, t, sum, signed)
 	if err != nil {
 		return err
 	}
@@ -257,5 +258,5 @@ func (a *auditor) sum(ctx context.Context, v *ledger.View, key *tally.Key, t *wi
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	return key.Sum(ledger.SumContext(a.Trust.ID, t), reports)
+	return key.Sum(form.SumContext(a.Trust.ID, t), reports)
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -23,7 +23,7 @@ func (r *Record) proofsDue(scores []*wire.Tally) Check {
 }
 
 func (a *auditor) modelOf(t *wire.Tally) []byte {
-	submission, _ := ledger.SubmissionOf(t) // the replay has read it
+	submission, _ := form.SubmissionOf(t) // the replay has read it
 	return a.Client.HeldModel(a.record.challenges[submission.GetChallenge()].GetSpec(), submission.GetModel())
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -71,7 +72,7 @@ func TestRecord(t *testing.T) {
 		{"a hospital twice", "tally/21", sealed(0, 1, 2, 3, 4, 4), "cohorts"},
 		{"a seat that is empty", "tally/21", sealed(0, 1, 2, 3, 4, 10), "cohorts"},
 		{"all but one hospital", "tally/21", sealed(0, 1, 2, 3, 4, 5, 6, 7, 8), "subtraction"},
-		{"a row changes", "row/sepsis/0", changed(ledgertest.Must(ledger.RowOf(c.Tally(1))), func(r *wire.Row) { r.Team = "bob" }), "seals,boards"},
+		{"a row changes", "row/sepsis/0", changed(ledgertest.Must(state.RowOf(c.Tally(1))), func(r *wire.Row) { r.Team = "bob" }), "seals,boards"},
 		{"a board loses a row", "board/sepsis", changed(board, func(b *wire.Board) { b.Rows-- }), "boards"},
 		{"a board has a false chain", "board/sepsis", changed(board, func(b *wire.Board) { b.Chain[0]++ }), "boards"},
 	} {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -65,7 +65,7 @@ func TestSecondScoresSpendOnlyWhatIsSpare(t *testing.T) {
 	noise := &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 1, ScoresPerTeam: promised}
 	c := withOutage(noise, submitted)
 	c.Block() // one block takes only eight from the queue
-	agenda, account := ledgertest.Must(c.View().Agenda()), ledgertest.Must(c.View().Account(ledger.TestPanel("sepsis")))
+	agenda, account := ledgertest.Must(c.View().Agenda()), ledgertest.Must(c.View().Account(form.TestPanel("sepsis")))
 	if again := agenda.Tallies - submitted; again == 0 || again == submitted || len(agenda.Rescoring) != 1 || agenda.Rescoring[0].First != again+1 {
 		t.Errorf("%d of %d are scored again, and the queue is %v", again, submitted, agenda.Rescoring)
 	}

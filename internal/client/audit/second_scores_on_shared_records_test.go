@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -14,7 +14,7 @@ import (
 // scoreWithout publishes a new submission while some seats are away. They then return, and everyone does any second score.
 // It returns that second score, or nil.
 func scoreWithout(c *lt.Consortium, challenge string, comeBack bool, away ...uint32) *wire.Tally {
-	panel := lt.Must(c.View().Panel(ledger.TestPanel(challenge)))
+	panel := lt.Must(c.View().Panel(form.TestPanel(challenge)))
 	publish := func(number uint64, away []uint32) {
 		vouch := new(wire.Vouch)
 		for seat := range uint32(len(panel.Seats)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -39,7 +40,7 @@ func Schema(spec *wire.ChallengeSpec) records.Schema {
 // SchemaOn is Schema for the records on one of the challenge's panels. A training set needs no subgroups.
 func SchemaOn(panel string, spec *wire.ChallengeSpec) records.Schema {
 	schema := Schema(spec)
-	if panel == ledger.TrainingPanel(spec.Name) {
+	if panel == form.TrainingPanel(spec.Name) {
 		schema.Groupings = nil
 	}
 	if ledger.HasFeatureCommitments(panel, spec) && !schema.IsStored() {

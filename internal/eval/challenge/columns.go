@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -66,7 +66,7 @@ func Dictionary(spec *wire.ChallengeSpec) (entries []Entry) {
 	if len(spec.Columns) == 0 {
 		return nil
 	}
-	for i, c := range ledger.Dictionary(spec) {
+	for i, c := range form.Dictionary(spec) {
 		values := "a number"
 		if len(spec.Scales) > 0 && !isDefault(spec.Scales[i]) {
 			s := spec.Scales[i]

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -62,7 +62,7 @@ func TestATableWithGapsAndCategories(t *testing.T) {
 	if got := Dictionary(spec); !slices.Equal(got, want) {
 		t.Errorf("the dictionary is %q", got)
 	}
-	schema := SchemaOn(ledger.TestPanel("wards"), spec)
+	schema := SchemaOn(form.TestPanel("wards"), spec)
 	set, err := records.Load(filepath.Join(folder, "sample.csv"), schema)
 	if err != nil {
 		t.Fatal(err)
@@ -89,7 +89,7 @@ func TestATableWithGapsAndCategories(t *testing.T) {
 
 func TestEveryBadCellIsListedAndNoneQuoted(t *testing.T) {
 	spec, folder := readWards(t)
-	schema := SchemaOn(ledger.TestPanel("wards"), spec)
+	schema := SchemaOn(form.TestPanel("wards"), spec)
 	schema.Groupings = []records.Grouping{{Column: "age", Values: []string{"young", "old"}, Cuts: []float32{60}}}
 	path := writeIn(t, folder, "bad.csv", "age,ward,platelets,y\n61,Secret,1,\n62,1,1,no\n9999,medical,secret,no\n64,secret,1,no\n")
 	_, err := records.Load(path, schema)
@@ -128,7 +128,7 @@ func TestTheLedgerRefusesADictionaryThatDoesNotFit(t *testing.T) {
 	} {
 		spoilt := proto.CloneOf(spec)
 		spoil(spoilt)
-		if err := ledger.CheckSpec(spoilt); !strings.Contains(fmt.Sprint(err), want) {
+		if err := form.CheckSpec(spoilt); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}
 	}

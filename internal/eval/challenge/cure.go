@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -35,7 +35,7 @@ func Cures(spec *wire.ChallengeSpec, sample *records.Set, sets []*records.Set) (
 		return nil
 	}
 	c := &curing{sample: records.Compared(sample), sets: sets, steps: make([]int, len(spec.Features))}
-	for column, entry := range ledger.Dictionary(spec) {
+	for column, entry := range form.Dictionary(spec) {
 		var own *wire.Scale
 		if len(spec.Scales) > 0 {
 			own = spec.Scales[column]

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -35,7 +35,7 @@ func (e *Encoder) Spec() (*wire.Encoder, error) {
 		return nil, errors.New("the encoder's sha256 and tokenizer_sha256 must be in hex, as sha256sum prints them")
 	}
 	spec := &wire.Encoder{Name: e.Name, Sha256: file, Width: e.Width, Pooling: wire.Encoder_Pooling(pooling), Shape: e.Shape, TokenizerSha256: tokenizer, MaxTokens: e.MaxTokens}
-	return spec, ledger.CheckEncoder(spec)
+	return spec, form.CheckEncoder(spec)
 }
 
 // setEncoder adds the embedding's columns to the features, unless the file lists them.
@@ -47,7 +47,7 @@ func (f *File) setEncoder(spec *wire.ChallengeSpec) (err error) {
 	if err != nil {
 		return err
 	}
-	if columns := ledger.EmbeddingColumns(spec.Encoder); !slices.Contains(spec.Features, columns[0]) {
+	if columns := form.EmbeddingColumns(spec.Encoder); !slices.Contains(spec.Features, columns[0]) {
 		spec.Features = slices.Concat(spec.Features, columns)
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 var pinned = "encoder.name = 'tiny'\nencoder.sha256 = '" + strings.Repeat("ab", 32) + "'\nencoder.width = 3\n"
@@ -17,7 +17,7 @@ func TestAnEncodersColumnsFollowTheFeaturesAndNameItsTerms(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(spec.Features) != 5 || spec.Features[1] != "platelets" || InferenceOf(spec) != InferenceRequired || !proto.Equal(spec.Scales[4], ledger.EmbeddingScale()) {
+	if len(spec.Features) != 5 || spec.Features[1] != "platelets" || InferenceOf(spec) != InferenceRequired || !proto.Equal(spec.Scales[4], form.EmbeddingScale()) {
 		t.Errorf("got %v", spec)
 	}
 	if again, err := FileOf(spec).Spec(); err != nil || !proto.Equal(again, spec) {
@@ -28,7 +28,7 @@ func TestAnEncodersColumnsFollowTheFeaturesAndNameItsTerms(t *testing.T) {
 		t.Errorf("with other pooling the features are %v, %v", pooled.GetFeatures(), err)
 	}
 	spec.Encoder.Sha256[0]++
-	if ledger.CheckSpec(spec) == nil {
+	if form.CheckSpec(spec) == nil {
 		t.Error("the columns of another encoder pass")
 	}
 }

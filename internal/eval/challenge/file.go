@@ -12,7 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/host/config"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,7 +29,7 @@ const (
 	// provedCostPerValue is for a smaller image on which inference is proved.
 	provedCostPerValue = 2000
 	// A bundle can have few values and still call for a large network, as a note's tokens do.
-	leastLargeCost = largeCostPerValue * ledger.MaxFeatures
+	leastLargeCost = largeCostPerValue * form.MaxFeatures
 	largeStall     = 30 * time.Minute
 )
 
@@ -167,7 +167,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		Features:      f.Features,
 		Shape:         f.Shape,
 		Inputs:        f.inputs(),
-		MinHospitals:  cmp.Or(f.MinHospitals, ledger.MinHospitals),
+		MinHospitals:  cmp.Or(f.MinHospitals, form.MinHospitals),
 		PerRecord:     f.PerRecord,
 		MaxModelBytes: cmp.Or(f.MaxModelBytes, model.DefaultMaxBytes),
 		MaxModelCost:  cmp.Or(f.MaxModelCost, model.DefaultMaxCost),
@@ -177,9 +177,9 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		return nil, err
 	}
 	stall := defaultStall
-	if ledger.HasLargeRecords(spec) {
-		spec.MaxModelBytes = cmp.Or(f.MaxModelBytes, ledger.UsualModelBytes)
-		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(largeCostPerValue*uint64(ledger.RecordWidth(spec)), leastLargeCost))
+	if form.HasLargeRecords(spec) {
+		spec.MaxModelBytes = cmp.Or(f.MaxModelBytes, form.UsualModelBytes)
+		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(largeCostPerValue*uint64(form.RecordWidth(spec)), leastLargeCost))
 		stall = largeStall
 	}
 	spec.StallMs, err = milliseconds("stall", f.Stall, stall)
@@ -216,7 +216,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("the sample: %w", err)
 	}
-	if err := cmp.Or(ledger.CheckSpec(spec), ledger.CheckSpecSize(spec)); err != nil {
+	if err := cmp.Or(form.CheckSpec(spec), form.CheckSpecSize(spec)); err != nil {
 		return nil, err
 	}
 	return spec, nil
@@ -224,10 +224,10 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 
 // nameThePixels gives a small image with no features the columns p0, p1 and so on, with its last side varying fastest.
 func nameThePixels(spec *wire.ChallengeSpec) {
-	if len(spec.Features) > 0 || len(spec.Shape) == 0 || ledger.HasLargeRecords(spec) {
+	if len(spec.Features) > 0 || len(spec.Shape) == 0 || form.HasLargeRecords(spec) {
 		return
 	}
-	for i := range ledger.Pixels(spec.Shape) {
+	for i := range form.Pixels(spec.Shape) {
 		spec.Features = append(spec.Features, fmt.Sprint("p", i))
 	}
 }
@@ -235,7 +235,7 @@ func nameThePixels(spec *wire.ChallengeSpec) {
 func (f *File) setLanes(spec *wire.ChallengeSpec) {
 	if f.Lanes != nil {
 		spec.Lanes = *f.Lanes
-	} else if layout := ledger.Layout(spec); !f.PerRecord && layout.Tables[0].HasClasses() {
+	} else if layout := form.Layout(spec); !f.PerRecord && layout.Tables[0].HasClasses() {
 		spec.Lanes = uint32(max(defaultCiphertexts-layout.BeforeLanes()-layout.AfterLanes(), fewestLanes))
 	}
 }
@@ -284,7 +284,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Closes:             timeOf(spec.ClosesMs),
 		Noise:              noiseOf(spec),
 		SameRecordsAs:      spec.SameRecordsAs,
-		Final:              new(ledger.HasFinal(spec)),
+		Final:              new(form.HasFinal(spec)),
 		FinalPatience:      patienceOf(spec),
 		FinalShortlist:     spec.FinalShortlist,
 		SampleHashes:       hashesOf(spec.Sample),

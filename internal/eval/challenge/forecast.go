@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -69,12 +70,12 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 		return nil, errors.New("give the prevalence as a share between 0 and 1, such as 0.05")
 	case p.Hospitals < int(spec.MinHospitals) || p.Hospitals > 1<<20:
 		return nil, fmt.Errorf("a score takes at least %d hospitals; give how many you expect", spec.MinHospitals)
-	case spec.Noise.Study && p.Records > ledger.MostRecordsInAll(spec, p.Hospitals) && len(ledger.Layout(spec).Sums()) == 0:
-		return nil, fmt.Errorf("a study has at most %d records; allow %d scores or more", ledger.MostRecordsInAll(spec, p.Hospitals), privacy.FewestScores)
-	case p.Records > ledger.MostRecordsInAll(spec, p.Hospitals):
-		return nil, fmt.Errorf("its losses can be summed over at most %d records; put expected_records = %d in the file, or give them fewer steps", ledger.MostRecordsInAll(spec, p.Hospitals), p.Records)
+	case spec.Noise.Study && p.Records > form.MostRecordsInAll(spec, p.Hospitals) && len(form.Layout(spec).Sums()) == 0:
+		return nil, fmt.Errorf("a study has at most %d records; allow %d scores or more", form.MostRecordsInAll(spec, p.Hospitals), privacy.FewestScores)
+	case p.Records > form.MostRecordsInAll(spec, p.Hospitals):
+		return nil, fmt.Errorf("its losses can be summed over at most %d records; put expected_records = %d in the file, or give them fewer steps", form.MostRecordsInAll(spec, p.Hospitals), p.Records)
 	}
-	width := ledger.SizeNoise(spec, p.Hospitals).Width
+	width := form.SizeNoise(spec, p.Hospitals).Width
 	f := &Forecast{Population: p, Sigma: width.Sigma(p.Hospitals)}
 	counts, err := typicalCounts(spec, p)
 	if err != nil {
@@ -82,13 +83,13 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 	}
 	clear, noisy := scoredWith(spec, counts, 0, 0), scoredWith(spec, counts, width, p.Hospitals)
 	exact := clear.Overall()
-	final := scoredWith(spec, counts, ledger.SizeFinalNoise(spec, p.Hospitals, ledger.MostFinalists(spec)).Width, p.Hospitals)
+	final := scoredWith(spec, counts, form.SizeFinalNoise(spec, p.Hospitals, ledger.MostFinalists(spec)).Width, p.Hospitals)
 	for _, name := range forecastMetrics(spec) {
 		e := ExpectedError{Metric: name, Noise: noisy.NoiseError(name)}
 		if interval, ok := exact.Intervals[name]; ok {
 			e.Sampling = new(interval.Deviation())
 		}
-		if ledger.HasFinal(spec) {
+		if form.HasFinal(spec) {
 			e.FinalNoise = final.NoiseError(name)
 		}
 		f.Errors = append(f.Errors, e)
@@ -124,12 +125,12 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 		}
 		changed, population := proto.CloneOf(spec), p
 		edit(changed, &population)
-		changed.Noise.Study = ledger.MayBeStudy(changed.Noise) && !noiseOf(spec).Uniform
+		changed.Noise.Study = form.MayBeStudy(changed.Noise) && !noiseOf(spec).Uniform
 		counts, err := typicalCounts(changed, population)
 		if err != nil {
 			return
 		}
-		width := ledger.SizeNoise(changed, population.Hospitals).Width
+		width := form.SizeNoise(changed, population.Hospitals).Width
 		if after := scoredWith(spec, counts, width, population.Hospitals).NoiseError(spec.RankBy); after != nil && (present == nil || *after < *present) {
 			all = append(all, Remedy{change, after})
 		}
@@ -163,7 +164,7 @@ func noiseCaution(spec *wire.ChallengeSpec, records uint64, prevalence float64) 
 		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
 			"Only hospitals that set allow_exact_counts will join.", spec.Name)
 	}
-	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
+	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, form.PromisedScores(spec.Noise))
 	sizes := []uint64{records}
 	if records == 0 {
 		caution, sizes = caution+" It does not say how many records it expects, so ask its organiser.", []uint64{UsualRecords / 20, UsualRecords}

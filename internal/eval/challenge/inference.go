@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,14 +54,14 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 		}
 		return nil
 	}
-	if ledger.HasBundles(spec) {
+	if form.HasBundles(spec) {
 		return errors.New("inference cannot be proved on named inputs; leave that setting out")
 	}
 	spec.Inference = wire.Inference(wire.Inference_value["INFERENCE_"+strings.ToUpper(setting)])
 	spec.MaxProofCost = cmp.Or(f.MaxProofCost, DefaultMaxProofCost)
 	if len(spec.Shape) > 1 {
-		spec.MaxProofCost = cmp.Or(f.MaxProofCost, ledger.MaxProofCost)
-		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(spec.MaxModelCost, provedCostPerValue*uint64(ledger.RecordWidth(spec))))
+		spec.MaxProofCost = cmp.Or(f.MaxProofCost, form.MaxProofCost)
+		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(spec.MaxModelCost, provedCostPerValue*uint64(form.RecordWidth(spec))))
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Scales)) {
 		if !slices.Contains(spec.Features, name) {
@@ -82,7 +83,7 @@ const imagesByDefault = 100_000
 const columnsByDefault = 4096
 
 func (f *File) provesByDefault(spec *wire.ChallengeSpec) bool {
-	if err := ledger.CanProve(spec); err != nil || (len(spec.Shape) <= 1 && !ledger.HasLargeRecords(spec)) {
+	if err := form.CanProve(spec); err != nil || (len(spec.Shape) <= 1 && !form.HasLargeRecords(spec)) {
 		return err == nil && len(spec.Features) <= columnsByDefault
 	}
 	scales, err := f.allScales(spec)
@@ -91,22 +92,22 @@ func (f *File) provesByDefault(spec *wire.ChallengeSpec) bool {
 	}
 	proved := proto.CloneOf(spec)
 	proved.Inference, proved.Scales = wire.Inference_INFERENCE_REQUIRED, scales
-	return ledger.CheckSetSize(ledger.TestPanel(spec.Name), proved, imagesByDefault) == nil
+	return ledger.CheckSetSize(form.TestPanel(spec.Name), proved, imagesByDefault) == nil
 }
 
 // allScales gives the values of an image or a signal one scale, since a pixel that is dark throughout the sample need not be so at a hospital.
 func (f *File) allScales(spec *wire.ChallengeSpec) (scales []*wire.Scale, _ error) {
 	columns, shared := f.sampleColumns(spec), (*Scale)(nil)
-	if len(spec.Shape) > 1 || ledger.HasLargeRecords(spec) {
+	if len(spec.Shape) > 1 || form.HasLargeRecords(spec) {
 		shared = pixelScale(slices.Concat(columns...))
 	}
-	dictionary := ledger.Dictionary(spec)
-	if ledger.HasLargeRecords(spec) {
-		dictionary = []*wire.Column{{Name: ledger.FeatureName(spec, 0)}}
+	dictionary := form.Dictionary(spec)
+	if form.HasLargeRecords(spec) {
+		dictionary = []*wire.Column{{Name: form.FeatureName(spec, 0)}}
 	}
 	for i, c := range dictionary {
 		if i >= len(dictionary)-int(spec.Encoder.GetWidth()) {
-			scales = append(scales, ledger.EmbeddingScale())
+			scales = append(scales, form.EmbeddingScale())
 			continue
 		}
 		s, err := f.scaleOf(c, cmp.Or(shared, usualScale(c, columns[i])))
@@ -144,7 +145,7 @@ func (f *File) scaleOf(c *wire.Column, usual *Scale) (*wire.Scale, error) {
 		if f.Scales[c.Name] != nil {
 			return nil, errors.New("categories need none; leave it out")
 		}
-		return ledger.CategoryScale(c), nil
+		return form.CategoryScale(c), nil
 	}
 	s, err := cmp.Or(f.Scales[c.Name], f.DefaultScale, usual).spec()
 	if err != nil {
@@ -240,7 +241,7 @@ func (f *File) CoarseScales(spec *wire.ChallengeSpec) []string {
 func (f *File) featuresWhere(spec *wire.ChallengeSpec, holds func(*wire.Scale, []float32) bool) (features []string) {
 	for i, values := range f.sampleColumns(spec) {
 		if i < len(spec.Scales) && holds(spec.Scales[i], values) {
-			features = append(features, ledger.FeatureName(spec, i))
+			features = append(features, form.FeatureName(spec, i))
 		}
 	}
 	return features
@@ -249,7 +250,7 @@ func (f *File) featuresWhere(spec *wire.ChallengeSpec, holds func(*wire.Scale, [
 // sampleColumns returns the values that each feature has in the sample, if any. A large record's are all one column. A bad sample is reported when it is hashed.
 func (f *File) sampleColumns(spec *wire.ChallengeSpec) [][]float32 {
 	columns := make([][]float32, max(len(spec.Features), 1))
-	if f.Sample == "" || ledger.RecordWidth(spec) == 0 || (ledger.HasLargeRecords(spec) && ledger.CanProve(spec) != nil) {
+	if f.Sample == "" || form.RecordWidth(spec) == 0 || (form.HasLargeRecords(spec) && form.CanProve(spec) != nil) {
 		return columns
 	}
 	set, err := LoadSample(f.Sample, spec)
@@ -278,11 +279,11 @@ func InferenceOf(spec *wire.ChallengeSpec) string {
 }
 
 func scalesOf(spec *wire.ChallengeSpec) map[string]*Scale {
-	if len(spec.Scales) == 0 || ledger.HasLargeRecords(spec) {
+	if len(spec.Scales) == 0 || form.HasLargeRecords(spec) {
 		return nil
 	}
 	scales := map[string]*Scale{}
-	for i, c := range ledger.Dictionary(spec) {
+	for i, c := range form.Dictionary(spec) {
 		if s := spec.Scales[i]; len(c.Categories) == 0 {
 			scales[c.Name] = asInFile(s)
 		}
@@ -292,7 +293,7 @@ func scalesOf(spec *wire.ChallengeSpec) map[string]*Scale {
 
 // defaultScaleOf returns that of a large record's values, or nil.
 func defaultScaleOf(spec *wire.ChallengeSpec) *Scale {
-	if len(spec.Scales) == 0 || !ledger.HasLargeRecords(spec) {
+	if len(spec.Scales) == 0 || !form.HasLargeRecords(spec) {
 		return nil
 	}
 	return asInFile(spec.Scales[0])

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -116,7 +116,7 @@ func TestARegionsFiguresAreItsPatientsMeans(t *testing.T) {
 		}
 	}
 	count := func(spec *wire.ChallengeSpec) (counts.Layout, []uint64) {
-		l := lt.Must(ledger.LayoutWith(spec, nil))
+		l := lt.Must(form.LayoutWith(spec, nil))
 		l.Integers = integers
 		return l, lt.Must(l.CountFunc(kinds, nil, nil))
 	}
@@ -128,7 +128,7 @@ func TestARegionsFiguresAreItsPatientsMeans(t *testing.T) {
 	})
 
 	l, counted = count(noisy)
-	width, given, missed := ledger.SizeNoise(noisy, hospitals).Width, 0, 0
+	width, given, missed := form.SizeNoise(noisy, hospitals).Width, 0, 0
 	for range draws {
 		var signed []int64
 		for i, own := range l.NoiseWidths(width) {

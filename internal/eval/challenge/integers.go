@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -25,7 +25,7 @@ func Integers(spec *wire.ChallengeSpec, set *records.Set) ([]int32, error) {
 func EachIntegers(spec *wire.ChallengeSpec, set *records.Set, use func([]int32)) error {
 	var bad records.BadCells
 	var integers []int32
-	scales, row, lastBad := ledger.Scales(spec), 0, 0
+	scales, row, lastBad := form.Scales(spec), 0, 0
 	err := set.EachValues(len(scales), func(values []float32) {
 		integers = integers[:0]
 		for record := range slices.Chunk(values, len(scales)) {
@@ -34,7 +34,7 @@ func EachIntegers(spec *wire.ChallengeSpec, set *records.Set, use func([]int32))
 				n, inside := scale.Round(scales[f], value)
 				integers = append(integers, n)
 				if !inside && (set.Stored == nil || lastBad != row) { // a large record is one cell
-					bad.Add(&records.RowError{Row: row, Column: ledger.FeatureName(spec, f), Err: records.OffScale(scales[f])})
+					bad.Add(&records.RowError{Row: row, Column: form.FeatureName(spec, f), Err: records.OffScale(scales[f])})
 					lastBad = row
 				}
 			}
@@ -66,7 +66,7 @@ func Committed(spec *wire.ChallengeSpec, set *records.Set) func(integers []int32
 			truths = append(truths, set.TruthsOf(place))
 		}
 	}
-	record, width := 0, ledger.RecordWidth(spec)
+	record, width := 0, form.RecordWidth(spec)
 	return func(integers []int32) []int32 {
 		committed := make([]int32, 0, len(integers)/width*(width+len(scales)))
 		for features := range slices.Chunk(integers, width) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // Two results differ only in which of two like patients the model got wrong.
@@ -22,7 +22,7 @@ func TestByDefaultAReportHoldsEachRecordsCorrectness(t *testing.T) {
 		wrongOn := func(record int) []uint64 {
 			outcomes := make([]uint16, records)
 			outcomes[record] = 1
-			counts, err := ledger.Layout(spec).CountOutcomes(make([]int, records), outcomes)
+			counts, err := form.Layout(spec).CountOutcomes(make([]int, records), outcomes)
 			if err != nil {
 				bugtest.SetUpFailed(t, err)
 			}

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -59,11 +59,11 @@ func (t Target) needsRisks() bool {
 // sumsBrier reports whether a Brier score that ranks is better summed than taken from the histogram: if the file
 // expects so few records that noise matters more than the rounding of a sum.
 func (f *File) sumsBrier(spec *wire.ChallengeSpec) bool {
-	if spec.Noise == nil || f.ExpectedRecords == 0 || ledger.CheckNoise(spec) != nil {
+	if spec.Noise == nil || f.ExpectedRecords == 0 || form.CheckNoise(spec) != nil {
 		return false
 	}
 	oneTable := &wire.ChallengeSpec{Noise: spec.Noise, Targets: []*wire.Target{target.Numbered(2, 0)}}
-	return ledger.SizeNoise(oneTable, UsualHospitals).Width.Sigma(UsualHospitals) > sharpEnough*float64(f.ExpectedRecords)
+	return form.SizeNoise(oneTable, UsualHospitals).Width.Sigma(UsualHospitals) > sharpEnough*float64(f.ExpectedRecords)
 }
 
 // setLoss takes a target that is otherwise complete. Its defaults for steps and parts are those of a large set with little noise: see [File.fitLossesToNoise].
@@ -140,7 +140,7 @@ func (f *File) fitLossesToNoise(spec *wire.ChallengeSpec, given []Target) {
 				t.Loss.Parts = f.partsOfMask(spec, parts)
 			}
 		}
-		if sigma := ledger.SizeNoise(spec, hospitals).Width.Sigma(hospitals); sigma/math.Sqrt(float64(2*parts)) <= sharpEnough*float64(records) {
+		if sigma := form.SizeNoise(spec, hospitals).Width.Sigma(hospitals); sigma/math.Sqrt(float64(2*parts)) <= sharpEnough*float64(records) {
 			return
 		}
 	}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -31,7 +31,7 @@ func fileWith(t *testing.T, lines string) *File {
 // publishedErrors returns a function that gives the figures of a number's predictions with some noise: for all the records, and for each subgroup, which take turns.
 func publishedErrors(spec *wire.ChallengeSpec, bins *wire.Bins, truths, predictions []float32) func(privacy.Width, *rand.Rand) []metrics.Metrics {
 	const hospitals = 5
-	l, grid := lt.Must(ledger.LayoutWith(spec, bins)), spec.Targets[0].Grid
+	l, grid := lt.Must(form.LayoutWith(spec, bins)), spec.Targets[0].Grid
 	var kinds []int
 	for i, truth := range truths {
 		row, _ := target.Nearest(grid, truth)
@@ -183,9 +183,9 @@ func TestFlawedLossesAreRefused(t *testing.T) {
 
 func TestEverySumThatCanBeEnrolledCanBeDecrypted(t *testing.T) {
 	spec := lt.Must(fileWith(t, twoClasses+"loss = { rule = 'brier' }\nnoise = { epsilon = 1, teams = 300 }").Spec())
-	ofNoise := slices.Max(ledger.Layout(spec).SumWidths(ledger.SizeNoise(spec, 5).Width)).Bound()
+	ofNoise := slices.Max(form.Layout(spec).SumWidths(form.SizeNoise(spec, 5).Width)).Bound()
 	for _, hospitals := range []int{5, 40, 300} {
-		if sum := ledger.MostRecordsInAll(spec, hospitals)*usualLossSteps + uint64(hospitals)*ofNoise; sum > tally.MaxCount || sum+usualLossSteps <= tally.MaxCount {
+		if sum := form.MostRecordsInAll(spec, hospitals)*usualLossSteps + uint64(hospitals)*ofNoise; sum > tally.MaxCount || sum+usualLossSteps <= tally.MaxCount {
 			t.Errorf("the fullest panel of %d has a sum of up to %d", hospitals, sum)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -159,7 +160,7 @@ func (f *File) setNoise(spec *wire.ChallengeSpec) error {
 		budget -= budget % budgetStep
 	}
 	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec)), Withdrawals: n.Withdrawals}
-	spec.Noise.Study = ledger.MayBeStudy(spec.Noise) && !n.Uniform
+	spec.Noise.Study = form.MayBeStudy(spec.Noise) && !n.Uniform
 	spec.Noise.LeftPerMille, err = n.leftPerMille(f.SameRecordsAs)
 	return err
 }
@@ -196,7 +197,7 @@ func noiseOf(spec *wire.ChallengeSpec) *Noise {
 		return NoNoise()
 	}
 	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam, Withdrawals: n.Withdrawals}
-	noise.Uniform = ledger.MayBeStudy(n) && !n.Study
+	noise.Uniform = form.MayBeStudy(n) && !n.Study
 	if spec.SameRecordsAs == "" {
 		noise.Leaves = float64(n.LeftPerMille) / 1000
 	} else {

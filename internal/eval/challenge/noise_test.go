@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -66,11 +67,11 @@ func TestNoiseSurvivesItsFile(t *testing.T) {
 func TestAChallengeThatClosesHasAFinalAndAScoreForEveryUnitOfQuota(t *testing.T) {
 	const times = "opens = 2030-03-01T09:00:00Z\ncloses = 2030-03-11T00:00:00Z\n"
 	spec, err := read(t, withNoise("noise = { epsilon = 8, teams = 3 }")+times)
-	if err != nil || !ledger.HasFinal(spec) || spec.Noise.ScoresPerTeam != 10*ledger.DailyQuota || spec.Targets[0].Bins != 16 || spec.Targets[0].FinalBins != 32 {
+	if err != nil || !form.HasFinal(spec) || spec.Noise.ScoresPerTeam != 10*ledger.DailyQuota || spec.Targets[0].Bins != 16 || spec.Targets[0].FinalBins != 32 {
 		t.Errorf("got %v, %v", spec, err)
 	}
 	spec, err = read(t, Template+times+"final = false")
-	if err != nil || ledger.HasFinal(spec) {
+	if err != nil || form.HasFinal(spec) {
 		t.Errorf("got %v, %v", spec, err)
 	}
 }

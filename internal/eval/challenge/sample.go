@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -25,7 +26,7 @@ type SampleHashes struct {
 
 // LoadSample reads records to try a model on. They need no subgroups, and are unlabelled if they have no label column.
 func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
-	if err := ledger.CheckBundles(spec); err != nil { // a challenge's file reads its sample before it is checked
+	if err := form.CheckBundles(spec); err != nil { // a challenge's file reads its sample before it is checked
 		return nil, err
 	}
 	return loadSample(path, sampleSchema(spec))
@@ -96,8 +97,8 @@ func (f *File) sample(spec *wire.ChallengeSpec) (*wire.Sample, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; keep it beside the challenge file", err)
 	}
-	if len(file) > ledger.MaxSampleBytes {
-		return nil, fmt.Errorf("it may have %d MiB; use fewer records", ledger.MaxSampleBytes>>20)
+	if len(file) > form.MaxSampleBytes {
+		return nil, fmt.Errorf("it may have %d MiB; use fewer records", form.MaxSampleBytes>>20)
 	}
 	set, err := LoadSample(f.Sample, spec)
 	if err != nil {

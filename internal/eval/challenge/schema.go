@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -40,7 +40,7 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 		}
 		fields = append(fields, f)
 	}
-	for i, c := range ledger.Dictionary(spec) {
+	for i, c := range form.Dictionary(spec) {
 		add(c.Name, "feature", c.Categories)
 		fields[i].Constraints.Required, fields[i].Unit, fields[i].Description = !c.Missing, c.Unit, c.Description
 	}

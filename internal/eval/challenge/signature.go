@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -22,7 +22,7 @@ func Takes(spec *wire.ChallengeSpec) string {
 	if len(spec.Shape) > 0 {
 		sides, values = strings.ReplaceAll(strings.Trim(fmt.Sprint(spec.Shape), "[]"), " ", ", "), "Values come as they are stored, channels first"
 	}
-	if slices.ContainsFunc(ledger.Dictionary(spec), func(c *wire.Column) bool { return c.Missing }) {
+	if slices.ContainsFunc(form.Dictionary(spec), func(c *wire.Column) bool { return c.Missing }) {
 		values += ", with NaN where one is missing"
 	}
 	return fmt.Sprintf("One float32 input of shape [N, %s], for any number N of patients. %s. Do any scaling inside the model.", sides, values)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,8 +54,8 @@ func binsFor(rarer, sigma float64) uint32 {
 // fitBinsToNoise lowers the bins of each class and time for which the file gives none, in the leaderboard and in the final.
 func (f *File) fitBinsToNoise(spec *wire.ChallengeSpec, given []Target) {
 	hospitals := max(UsualHospitals, int(spec.MinHospitals))
-	sigma := ledger.SizeNoise(spec, hospitals).Width.Sigma(hospitals)
-	finalSigma := ledger.SizeFinalNoise(spec, hospitals, ledger.MostFinalists(spec)).Width.Sigma(hospitals)
+	sigma := form.SizeNoise(spec, hospitals).Width.Sigma(hospitals)
+	finalSigma := form.SizeFinalNoise(spec, hospitals, ledger.MostFinalists(spec)).Width.Sigma(hospitals)
 	labels := f.sampleLabels(spec)
 	for i, t := range spec.Targets {
 		if given[i].Bins != nil || t.Bins == 0 || target.TypeOf(t) == target.Numeric {
@@ -67,7 +68,7 @@ func (f *File) fitBinsToNoise(spec *wire.ChallengeSpec, given []Target) {
 		}
 		rarer, most := cmp.Or(share, assumedPrevalence)*float64(cmp.Or(f.ExpectedRecords, UsualRecords)), t.Bins
 		t.Bins = min(binsFor(rarer, sigma), most)
-		if final := min(binsFor(rarer, finalSigma), most); final != t.Bins && ledger.HasFinal(spec) && !spec.PerRecord {
+		if final := min(binsFor(rarer, finalSigma), most); final != t.Bins && form.HasFinal(spec) && !spec.PerRecord {
 			t.FinalBins = cmp.Or(t.FinalBins, final)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/grid"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -104,11 +104,11 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 		if err == nil {
 			err = loss.Check(spec.Targets)
 		}
-		if err == nil && ledger.Layout(spec).Validate() == nil {
+		if err == nil && form.Layout(spec).Validate() == nil {
 			break
 		}
 	}
-	if err == nil && spec.Noise != nil && ledger.CheckNoise(spec) == nil {
+	if err == nil && spec.Noise != nil && form.CheckNoise(spec) == nil {
 		f.fitLossesToNoise(spec, targets)
 		f.fitBinsToNoise(spec, targets)
 	}

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -45,7 +45,7 @@ func TestTargetsAreWrittenBackAsTheyWereRead(t *testing.T) {
 		`targets = [{ label = "n", min = -5, max = 5 }, { label = "a", classes = ["x", "y"] }]`: 2,
 	} {
 		spec, err := specEndingIn(t, lines)
-		if err != nil || len(ledger.Layout(spec).Predicted()) != tables {
+		if err != nil || len(form.Layout(spec).Predicted()) != tables {
 			t.Fatalf("%s: %v", lines, err)
 		}
 		path := filepath.Join(t.TempDir(), "again.toml")
@@ -68,7 +68,7 @@ func TestFurtherTargetsCountInTheNoise(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return ledger.SizeNoise(spec, 20).Width.Sigma(20)
+		return form.SizeNoise(spec, 20).Width.Sigma(20)
 	}
 	one, all := sigma(`"a"`), sigma(`"`+strings.Join(strings.Split("abcdefghijklmn", ""), `", "`)+`"`)
 	if ratio := all * all / (one * one); ratio < 13 || ratio > 15 {
@@ -125,7 +125,7 @@ func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, m := range metrics.Of(ledger.Layout(spec).Predicted()) {
+		for _, m := range metrics.Of(form.Layout(spec).Predicted()) {
 			if spec.RankBy != c.want || strings.HasPrefix(m.Name, "clipped_") != strings.HasPrefix(c.want, "clipped_") {
 				t.Errorf("%+v ranks by %s, and has %s", c, spec.RankBy, m.Name)
 			}

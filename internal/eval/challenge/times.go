@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -66,7 +66,7 @@ func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {
 }
 
 func patienceOf(spec *wire.ChallengeSpec) string {
-	if !ledger.HasFinal(spec) {
+	if !form.HasFinal(spec) {
 		return ""
 	}
 	return (time.Duration(spec.FinalPatienceMs) * time.Millisecond).String()

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -163,7 +163,7 @@ func TestAJobWithLargeCentresIsNotRefused(t *testing.T) {
 // onTightScales returns a challenge that requires proofs, with a risk for each class, and features that run from 0 to 30.
 func onTightScales(features, classes int) *wire.ChallengeSpec {
 	spec := onDefaultScales(features, classes)
-	spec.Inference, spec.MaxProofCost, spec.Targets = wire.Inference_INFERENCE_REQUIRED, ledger.MaxProofCost, []*wire.Target{target.Numbered(classes, 32)}
+	spec.Inference, spec.MaxProofCost, spec.Targets = wire.Inference_INFERENCE_REQUIRED, form.MaxProofCost, []*wire.Target{target.Numbered(classes, 32)}
 	spec.Scales = slices.Repeat([]*wire.Scale{{High: 30}}, features)
 	return spec
 }

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -84,7 +84,7 @@ func requirePairedLossesCover(t *testing.T, version2 bool) {
 	r, bins := rand.New(rand.NewPCG(7, 8)), binning.Between(0.05, 0.1, 0.2, 0.35, 0.5, 0.7, 0.9)
 	both := &wire.Bins{Edges: bins.Edges, Risks: bins.Risks, Pair: true, Second: bins}
 	draw := func(spec *wire.ChallengeSpec, records int) *Comparison {
-		l, kinds, outcomes := must(ledger.LayoutWith(spec, both)), make([]int, records), make([]uint16, records)
+		l, kinds, outcomes := must(form.LayoutWith(spec, both)), make([]int, records), make([]uint16, records)
 		for i := range kinds {
 			bin := r.IntN(8)
 			kinds[i], outcomes[i] = int(one(r.Float32() < bins.Risks[bin])), uint16(8*bin+min(max(bin+r.IntN(3)-1, 0), 7))
@@ -93,7 +93,7 @@ func requirePairedLossesCover(t *testing.T, version2 bool) {
 			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes)), version2))[0]
 		}
 		l.Withdrawn = r.Perm(int(l.Withdrawals))
-		width, signed := ledger.SizeNoise(spec, 5).Width, []int64{}
+		width, signed := form.SizeNoise(spec, 5).Width, []int64{}
 		widths := l.NoiseWidths(width)
 		for i, count := range l.Remaining(must(l.CountOutcomes(kinds, outcomes))) {
 			signed = append(signed, int64(count)+int64(math.Round(widths[i].Sigma(1)*r.NormFloat64())))

@@ -7,8 +7,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -136,13 +136,13 @@ func (m *Model) Fit(samples Samples, earlier []Earlier) *wire.Bins {
 // Complete returns bins that a team gave, such as those of a score, in the form that this model must bring them.
 // Its errors are for the team.
 func (m *Model) Complete(given *wire.Bins) (*wire.Bins, error) {
-	board, err := ledger.LayoutWith(m.Spec, given)
+	board, err := form.LayoutWith(m.Spec, given)
 	if err != nil {
 		return nil, err
 	}
 	final := board
 	if given.GetFinal() != nil {
-		final, err = ledger.LayoutIn(m.Spec, given, true)
+		final, err = form.LayoutIn(m.Spec, given, true)
 		if err != nil {
 			return nil, err
 		}
@@ -178,7 +178,7 @@ func (m *Model) withCuts(head int, t target.Table, bins *wire.Bins) *wire.Bins {
 // inEachPhase joins the bins that binsOf gives for each table that has some, on the leaderboard and in the final.
 func inEachPhase(spec *wire.ChallengeSpec, binsOf func(final bool, head int, t target.Table) *wire.Bins) *wire.Bins {
 	join := func(final bool) *wire.Bins {
-		tables := target.Tables(ledger.InPhase(spec, final).Targets)
+		tables := target.Tables(form.InPhase(spec, final).Targets)
 		each := make([]*wire.Bins, len(tables))
 		for head, t := range tables {
 			if t.HasBins() {
@@ -188,7 +188,7 @@ func inEachPhase(spec *wire.ChallengeSpec, binsOf func(final bool, head int, t t
 		return binning.Join(tables, each)
 	}
 	bins := join(false)
-	if bins != nil && ledger.HasFinalBins(spec) {
+	if bins != nil && form.HasFinalBins(spec) {
 		bins.Final = join(true)
 	}
 	return bins

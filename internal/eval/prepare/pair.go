@@ -9,19 +9,19 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // ConvertPair is [Convert] for two models that are to be compared. Each then gets its bins as it would alone, and [Pair] joins them.
 // If only one can be proved, neither is.
 func ConvertPair(spec *wire.ChallengeSpec, first, second []byte) (models [2]*Model, err error) {
-	if err := ledger.CanPair(spec); err != nil {
+	if err := form.CanPair(spec); err != nil {
 		return models, err
 	}
 	files := [2][]byte{first, second}
 	for i, file := range files {
-		models[i], err = Convert(ledger.InPair(spec), file)
+		models[i], err = Convert(form.InPair(spec), file)
 		if err != nil {
 			return models, pairfile.Blame(i, len(files), err)
 		}

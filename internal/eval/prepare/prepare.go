@@ -14,8 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -77,7 +77,7 @@ func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 
 // adopt makes an integer model the one to submit, if the members would admit it in any bins.
 func (m *Model) adopt(integer *stepmodel.Model) error {
-	if err := integer.Fits(ledger.Scales(m.Spec), target.Tables(m.Spec.Targets)); err != nil {
+	if err := integer.Fits(form.Scales(m.Spec), target.Tables(m.Spec.Targets)); err != nil {
 		return err
 	}
 	// A proof pays for each bin that a score can reach, and for the bits of the widest.

@@ -13,8 +13,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -23,7 +23,7 @@ import (
 func terms() (*wire.ChallengeSpec, *records.Set) {
 	spec := &wire.ChallengeSpec{
 		Features: []string{"x"}, Scales: []*wire.Scale{{Decimals: 2, High: 10_000}}, Targets: []*wire.Target{target.Numbered(2, 64)},
-		Inference: wire.Inference_INFERENCE_REQUIRED, MaxProofCost: ledger.MaxProofCost,
+		Inference: wire.Inference_INFERENCE_REQUIRED, MaxProofCost: form.MaxProofCost,
 	}
 	spec.Targets[0].FinalBins = 128
 	sample, rng := &records.Set{Schema: challenge.Schema(spec)}, rand.New(rand.NewPCG(1, 2))
@@ -47,7 +47,7 @@ func TestAModelsOwnBinsComeBackAsTheyAreAndAnothersGetItsCuts(t *testing.T) {
 	for _, slope := range []float32{1e-4, 0.1, 30} {
 		m := lt.Must(prepare.Convert(spec, regression(slope)))
 		bins, kept := lt.Must(m.FitOn(sample, nil, nil)), lt.Must(prepare.Convert(spec, m.File))
-		if err := ledger.CheckBins(spec, bins); err != nil || len(slices.Compact(slices.Clone(bins.Cuts))) != 63 {
+		if err := form.CheckBins(spec, bins); err != nil || len(slices.Compact(slices.Clone(bins.Cuts))) != 63 {
 			t.Fatalf("at a slope of %v, the cuts are %v: %v", slope, bins.Cuts, err)
 		}
 		if slices.ContainsFunc(bins.Risks[1:], func(risk float32) bool { return risk < 0x1p-126 }) {
@@ -57,7 +57,7 @@ func TestAModelsOwnBinsComeBackAsTheyAreAndAnothersGetItsCuts(t *testing.T) {
 			t.Errorf("at a slope of %v, the kept model in its own bins is another submission", slope)
 		}
 		want := lt.Must(other.Complete(&wire.Bins{Edges: bins.Edges, Risks: bins.Risks, Tied: []uint32{3}}))
-		if got := lt.Must(other.Complete(bins)); !slices.Equal(got.Cuts, want.Cuts) || ledger.CheckBins(spec, want) != nil || want.Tied != nil {
+		if got := lt.Must(other.Complete(bins)); !slices.Equal(got.Cuts, want.Cuts) || form.CheckBins(spec, want) != nil || want.Tied != nil {
 			t.Errorf("another model has the cuts %v, and from the edges alone %v", got.Cuts, want)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -62,7 +62,7 @@ func AdmitInteger(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 	}
 	// A finalist inherits the proof that is due, so that must allow for the costlier phase. A pair never goes to a final.
 	var inFinal *wire.ProofDue
-	if ledger.HasFinalBins(spec) && !bins.GetPair() {
+	if form.HasFinalBins(spec) && !bins.GetPair() {
 		finalist, err := ofSubmission(within, spec, file, bins, true)
 		if err != nil {
 			return nil, err
@@ -82,7 +82,7 @@ func AdmitInteger(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 
 // ofSubmission compiles an integer model's file in the bins of one phase.
 func ofSubmission(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, final bool) (*Model, error) {
-	layout, err := ledger.LayoutIn(spec, bins, final)
+	layout, err := form.LayoutIn(spec, bins, final)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func inBins(spec *wire.ChallengeSpec, file []byte, layout counts.Layout, maxSize
 	if err != nil {
 		return nil, err
 	}
-	if err := parsed.Fits(ledger.Scales(spec), layout.Predicted()); err != nil {
+	if err := parsed.Fits(form.Scales(spec), layout.Predicted()); err != nil {
 		return nil, err
 	}
 	return parsed.In(layout.Predicted(), layout.Binning)

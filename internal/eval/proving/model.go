@@ -13,8 +13,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -60,7 +60,7 @@ var ErrOtherPair = fmt.Errorf("%w of a comparison", ErrOtherModel)
 
 // CheckFile refuses a file that is not the one submitted for a tally.
 func CheckFile(t *wire.Tally, file []byte) error {
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err == nil && !bytes.Equal(wire.Hash(file), submission.Model) {
 		err = ErrOtherModel
 		if submission.Bins.GetPair() {
@@ -97,7 +97,7 @@ func modelOf(within Limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 	if err := CheckFile(t, file); err != nil {
 		return nil, err
 	}
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircui
 	if err != nil {
 		return nil, err
 	}
-	m.Circuit, err = newCircuit(ledger.Schema(spec), m.Program, counts)
+	m.Circuit, err = newCircuit(form.Schema(spec), m.Program, counts)
 	if err != nil {
 		return nil, err
 	}

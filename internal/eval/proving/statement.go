@@ -5,18 +5,18 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // SubjectOf returns all that is fixed before the coin.
-func SubjectOf(form *ledger.Form, m *Model, features *inference.Enrolment) inference.Subject {
-	return inference.Subject{Context: form.Context(), Enrolment: features, Model: m.Circuit, Strides: ledger.Strides(form.Tally.Sampling)}
+func SubjectOf(f *form.Form, m *Model, features *inference.Enrolment) inference.Subject {
+	return inference.Subject{Context: f.Context(), Enrolment: features, Model: m.Circuit, Strides: form.Strides(f.Tally.Sampling)}
 }
 
 // StatementOf says that a report's first ciphertexts hold m's counts on the committed records. It lacks the coin.
 // proved is the report's ciphertexts and row proof. That proof ties the others, which are lanes and noise.
-func StatementOf(form *ledger.Form, m *Model, subject inference.Subject, proved []byte) *inference.Statement {
+func StatementOf(form *form.Form, m *Model, subject inference.Subject, proved []byte) *inference.Statement {
 	return &inference.Statement{Subject: subject, Key: form.Key.Collective(), Ciphertexts: proved[:min(len(proved), m.ProvedCounts*group.CiphertextSize)]}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -16,7 +16,7 @@ import (
 
 // ofVersion1 converts and compiles an ONNX file that was submitted under version 1.
 func ofVersion1(within Limits, spec *wire.ChallengeSpec, file []byte, given *wire.Bins) (*Model, error) {
-	layout, err := ledger.LayoutWith(spec, given)
+	layout, err := form.LayoutWith(spec, given)
 	if err != nil {
 		return nil, err
 	}

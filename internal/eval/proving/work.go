@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,7 +19,7 @@ func (m *Model) size(records int, strides inference.Strides) (inference.Size, er
 
 func (m *Model) ciphertexts(records int) int {
 	if m.Layout.PerRecord {
-		return m.Layout.BeforeLanes() + min(records, ledger.MaxProvedCiphertexts) + m.Layout.AfterLanes()
+		return m.Layout.BeforeLanes() + min(records, form.MaxProvedCiphertexts) + m.Layout.AfterLanes()
 	}
 	return m.Layout.BeforeLanes() + m.Layout.Lanes + m.Layout.AfterLanes()
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	ledgerform "github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -133,7 +133,7 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 // checkAgainstRest requires the integer model to put 99% of the classes' risks in the bins that the file's are in.
 func checkAgainstRest(t *testing.T, kind string, file []byte, tb *table, scales []*wire.Scale) {
 	spec, features := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(tb.Classes, 32)}}, slices.Concat(tb.Records...)
-	layout := must(ledger.LayoutWith(spec, new(wire.Bins)))
+	layout := must(ledgerform.LayoutWith(spec, new(wire.Bins)))
 	admitted, err := model.Admit(file, model.Task{Shape: tb.Shape, Heads: model.TaskOf(spec).Heads})
 	if err != nil {
 		t.Fatal(err)

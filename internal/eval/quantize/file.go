@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	ledgerform "github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,7 +19,7 @@ func For(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmod
 	for _, t := range spec.Targets {
 		errorScales = append(errorScales, t.ErrorScale)
 	}
-	integer, err := Convert(admitted, ledger.Scales(spec), errorScales...)
+	integer, err := Convert(admitted, ledgerform.Scales(spec), errorScales...)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	ledgerform "github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -95,7 +95,7 @@ func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
 		if !isAdmitted {
 			continue
 		}
-		layout := must(ledger.LayoutWith(spec, new(wire.Bins)))
+		layout := must(ledgerform.LayoutWith(spec, new(wire.Bins)))
 		fits := func(h intmodel.Head, table target.Table) bool { return h.Outcomes() == table.Columns }
 		for _, scales := range [][]*wire.Scale{scales, gappedScales} {
 			if m, err := inBins(admitted, scales, layout.Binning...); err == nil && (m.Integer.Validate() != nil || !slices.EqualFunc(m.Integer.Heads, layout.Tables, fits)) {

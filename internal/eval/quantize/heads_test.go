@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	ledgerform "github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -75,7 +75,7 @@ func (c modelOfTargets) file() []byte {
 
 func (c modelOfTargets) admit() (*model.Model, counts.Layout) {
 	spec := &wire.ChallengeSpec{Features: []string{"a", "b"}, Targets: c.targets}
-	return must(model.Admit(c.file(), model.TaskOf(spec))), must(ledger.LayoutWith(spec, new(wire.Bins)))
+	return must(model.Admit(c.file(), model.TaskOf(spec))), must(ledgerform.LayoutWith(spec, new(wire.Bins)))
 }
 
 // An outcome may differ from the file's only where the file's prediction is within 1% of an edge, or as near a tie of classes.

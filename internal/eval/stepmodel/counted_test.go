@@ -8,9 +8,9 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -73,7 +73,7 @@ func TestWhatIsProvedHasTheCountsOfTheSameModelsUnproved(t *testing.T) {
 		if isPair {
 			bins.Pair, bins.Second = true, drawBins(r, target.Tables(spec.Targets))
 		}
-		l := must(ledger.LayoutWith(spec, bins))
+		l := must(form.LayoutWith(spec, bins))
 		var features, committed []int32
 		var kinds []int
 		truths := make([][]float32, len(spec.Targets))

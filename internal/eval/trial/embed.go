@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -22,7 +22,7 @@ func (on Machine) Embed(ctx context.Context, e *wire.Encoder, m *model.Model, se
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
-	embedded, steps := &Predictions{Columns: ledger.EmbeddingColumns(e)}, math.Pow10(int(ledger.EmbeddingScale().Decimals))
+	embedded, steps := &Predictions{Columns: form.EmbeddingColumns(e)}, math.Pow10(int(form.EmbeddingScale().Decimals))
 	for vector := range slices.Chunk(values, int(e.Width)) {
 		var squares float64
 		for _, value := range vector {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 
 	"google.golang.org/protobuf/proto"
@@ -18,7 +19,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -131,7 +131,7 @@ func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
 			own.risks = append(own.risks, rng.Float32())
 		}
 		bins := binning.Fit(target.Tables([]*wire.Target{spec})[0], false, []float32{rng.Float32(), rng.Float32()})
-		_, got, err := score(must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
+		_, got, err := score(must(form.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
 		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
 		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}
 		for i, bound := range [2]float64{hidden["auroc"], hidden["brier"]} {

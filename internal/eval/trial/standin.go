@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -46,7 +46,7 @@ func withoutRuntime(m *prepare.Model, set *records.Set) (_ standIn, ok bool) {
 			converted.Spec.Scales = scalesAround(set)
 		}
 		var err error
-		converted.Integer, err = quantize.Convert(m.Original, ledger.Scales(converted.Spec))
+		converted.Integer, err = quantize.Convert(m.Original, form.Scales(converted.Spec))
 		if err != nil {
 			return standIn{}, false
 		}

@@ -16,10 +16,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
 	"github.com/tallyboard/tallyboard/internal/eval/trial/confined"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -83,7 +83,7 @@ func defaultTerms(bins uint32, features ...string) *wire.ChallengeSpec {
 
 // published counts as a hospital does, with the integer model if there is one.
 func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []int, integers []int32, own answers) *metrics.Metrics {
-	layout := must(ledger.LayoutWith(spec, bins))
+	layout := must(form.LayoutWith(spec, bins))
 	if proved := must(prepare.InBins(spec, file, bins)).Proved; proved != nil {
 		own = answers{make([]int, len(labels)), make([]float32, len(labels))}
 		predict := proved.Predictor(integers)

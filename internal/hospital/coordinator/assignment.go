@@ -16,6 +16,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -23,7 +25,7 @@ import (
 // The dispatcher ends it when the ledger no longer asks.
 type assignment struct {
 	coordinator   *coordinator
-	form          ledger.Form
+	form          form.Form
 	set           *recordset.Set
 	askedHeight   uint64        // of the duties that it began with
 	turn          schedule.Turn // its first
@@ -101,7 +103,7 @@ func (a *assignment) CheckRound() error {
 	d, _ := a.coordinator.Duties.Get()
 	seats, _ := a.coordinator.Seats.Get()
 	seat := seats.Ready(round.Panel)
-	if seat == nil || !bytes.Equal(round.Id, ledger.RoundID(job.Id, round.Round, job.Weights)) {
+	if seat == nil || !bytes.Equal(round.Id, state.RoundID(job.Id, round.Round, job.Weights)) {
 		return errors.New("the round is not for these records, or not for its job's weights")
 	}
 	if objection := ledger.Objects(seat.Policy, job, ledger.DutyOn(d.Record, round.Panel).GetSpent()); objection != "" {

@@ -12,13 +12,13 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestUnwanted(t *testing.T) {
-	panel := ledger.TestPanel("first")
-	form := ledger.Form{Spec: ht.Spec("first")}
+	panel := form.TestPanel("first")
+	form := form.Form{Spec: ht.Spec("first")}
 	ready := &enrolment.Seat{Frozen: true}
 	for name, c := range map[string]struct {
 		duty   *wire.Duty
@@ -57,8 +57,8 @@ func TestUnwanted(t *testing.T) {
 }
 
 func TestARoundThatIsWithdrawnFromIsNotDelivered(t *testing.T) {
-	panel := ledger.TrainingPanel("sepsis")
-	round := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}, Job: &wire.Job{Team: "owls", Spec: new(wire.JobSpec)}}}
+	panel := form.TrainingPanel("sepsis")
+	round := &assignment{form: form.Form{Tally: &wire.Tally{Number: 1, Panel: panel}, Job: &wire.Job{Team: "owls", Spec: new(wire.JobSpec)}}}
 	round.Reach(worker.Delivering)
 	asked := &duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}, Owed: map[uint64]*wire.Tally{1: round.form.Tally}}
 	for team, want := range map[string]int{"owls": 0, "larks": 1} {
@@ -72,7 +72,7 @@ func TestARoundThatIsWithdrawnFromIsNotDelivered(t *testing.T) {
 func TestAHospitalKeepsToTheWindowButNeverLooksStalled(t *testing.T) {
 	now := time.Now()
 	f := &dispatcher{tasks: map[uint64]*assignment{}, started: now}
-	ready := enrolment.Seats{"sepsis": {Frozen: true, Form: ledger.Form{Spec: &wire.ChallengeSpec{StallMs: 60_000}}}}
+	ready := enrolment.Seats{"sepsis": {Frozen: true, Form: form.Form{Spec: &wire.ChallengeSpec{StallMs: 60_000}}}}
 	d := &duties.State{Owed: map[uint64]*wire.Tally{}}
 	for number := range uint64(1000) {
 		d.Owed[number+1] = &wire.Tally{Panel: "sepsis"}
@@ -114,10 +114,10 @@ func TestOnlyAClaimFromTheSandboxIsSentAsAnOverrun(t *testing.T) {
 
 func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
 	wantOneRecall(t, []int{4}, []int{4, 9})
-	panel := ledger.TestPanel("sepsis")
+	panel := form.TestPanel("sepsis")
 	before := enrolment.Seats{panel: {Frozen: true, Withdrawn: []int{4}}}
 	c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Seats: new(wait.Latest[enrolment.Seats])}}
-	report := &assignment{coordinator: c, form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}
+	report := &assignment{coordinator: c, form: form.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}
 	for want, withdrawn := range [][]int{{4}, {4, 9}} {
 		now := enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}
 		if now.HasWithdrawals(before) != (want == 1) {
@@ -133,8 +133,8 @@ func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
 
 // P780: anyone can see that one hospital's report is late, and by how long.
 func TestAWithdrawalDoesNotStartARunOver(t *testing.T) {
-	panel := ledger.TestPanel("sepsis")
-	run := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}
+	panel := form.TestPanel("sepsis")
+	run := &assignment{form: form.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}
 	run.Reach(worker.Running)
 	asked := &duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}, Owed: map[uint64]*wire.Tally{1: run.form.Tally}}
 	now := enrolment.Seats{panel: {Frozen: true, Withdrawn: []int{4}}}

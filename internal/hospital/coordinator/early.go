@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -36,13 +36,13 @@ type earlyStart struct {
 	owed  *assignment // set before saved is closed
 }
 
-func (e *earlyStart) AwaitSaved(ctx context.Context) (worker.Coordinator, ledger.Form, error) {
+func (e *earlyStart) AwaitSaved(ctx context.Context) (worker.Coordinator, form.Form, error) {
 	defer steps.Time("await_saved")()
 	select {
 	case <-e.saved:
 		return e.owed, e.owed.form, nil
 	case <-ctx.Done():
-		return nil, ledger.Form{}, ctx.Err()
+		return nil, form.Form{}, ctx.Err()
 	}
 }
 

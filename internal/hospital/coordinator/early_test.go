@@ -11,14 +11,14 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func announcedTo() (*dispatcher, *wire.Announcement, enrolment.Seats) {
-	panel := ledger.TestPanel("first")
+	panel := form.TestPanel("first")
 	t := &wire.Tally{Id: wire.Hash(nil), Panel: panel, Proof: new(wire.ProofDue), Sampling: &wire.Sampling{Stride: 2, RareStride: 2}}
-	seat := &enrolment.Seat{Frozen: true, Set: &recordset.Set{Records: new(records.Set)}, Form: ledger.Form{Spec: ht.Spec("first"), Enrolment: &wire.Enrolment{Seat: 3, Records: 100}}}
+	seat := &enrolment.Seat{Frozen: true, Set: &recordset.Set{Records: new(records.Set)}, Form: form.Form{Spec: ht.Spec("first"), Enrolment: &wire.Enrolment{Seat: 3, Records: 100}}}
 	return &dispatcher{tasks: map[uint64]*assignment{}, early: map[string]*earlyStart{}}, &wire.Announcement{Tally: t, Seats: []uint32{2, 3}}, enrolment.Seats{panel: seat}
 }
 
@@ -29,7 +29,7 @@ func TestAHospitalStartsEarlyOnlyWhereItWouldReport(t *testing.T) {
 		"not to be asked": func(_ *dispatcher, a *wire.Announcement, _ enrolment.Seats) { a.Seats = a.Seats[:1] },
 		"not proved":      func(_ *dispatcher, a *wire.Announcement, _ enrolment.Seats) { a.Tally.Proof = nil },
 		"under way": func(d *dispatcher, a *wire.Announcement, _ enrolment.Seats) {
-			d.tasks[1] = &assignment{form: ledger.Form{Tally: a.Tally}}
+			d.tasks[1] = &assignment{form: form.Form{Tally: a.Tally}}
 		},
 		"too many": func(d *dispatcher, _ *wire.Announcement, _ enrolment.Seats) {
 			for i := range mostEarly {

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,10 +36,10 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 	defer s.Close()
 	set := &recordset.Set{Spec: &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: 1}}, Records: new(records.Set)}
 	synctest.Test(t, func(t *testing.T) {
-		panel := ledger.TestPanel("sepsis")
+		panel := form.TestPanel("sepsis")
 		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, RenewMemo: func() func(context.Context) bool { return nil }}}
 		c.Witness = func(uint64, *slog.Logger) error { return nil }
-		report := &assignment{coordinator: c, set: set, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
+		report := &assignment{coordinator: c, set: set, form: form.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
 		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true, Withdrawn: earlier}}, make(chan error, 1)
 		c.Seats.Set(before)
 		go func() { ended <- report.Deliver(t.Context(), &worker.Report{Withdrawn: earlier}) }()
@@ -64,7 +64,7 @@ func TestNoReportIsSignedBeforeTheLedgerHasItsTasksMemo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		kept, passed := make(chan bool), make(chan bool, 1)
 		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() { passed <- true }}}
-		a := &assignment{coordinator: c, form: ledger.Form{Tally: new(wire.Tally)}, awaitMemo: func(context.Context) bool { return <-kept }}
+		a := &assignment{coordinator: c, form: form.Form{Tally: new(wire.Tally)}, awaitMemo: func(context.Context) bool { return <-kept }}
 		go a.Deliver(t.Context(), new(worker.Report))
 		synctest.Wait()
 		if len(passed) > 0 {

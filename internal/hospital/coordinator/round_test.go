@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -35,7 +36,7 @@ func TestAHospitalChecksARoundForItself(t *testing.T) {
 		j.coordinator.Duties.Set(&duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel, Spent: c.spent}}}})
 		j.coordinator.Seats.Set(enrolment.Seats{panel: {Frozen: true, Policy: lt.Must(c.settings.Policy())}})
 		j.form.Job = &wire.Job{Id: wire.Hash(nil), Team: "ada", Spec: &wire.JobSpec{RoundCost: c.cost}, Weights: c.weights}
-		j.form.Tally = &wire.Tally{Panel: panel, Id: ledger.RoundID(j.form.Job.Id, 0, nil)}
+		j.form.Tally = &wire.Tally{Panel: panel, Id: state.RoundID(j.form.Job.Id, 0, nil)}
 		if err := j.CheckRound(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
@@ -52,7 +53,7 @@ func TestNoReportIsSignedAfterAWithdrawal(t *testing.T) {
 		c.ConfirmConsent = func() { c.Seats.Set(now) }
 		a := &assignment{coordinator: c}
 		a.form.Job = &wire.Job{Id: wire.Hash(nil), Spec: new(wire.JobSpec)}
-		a.form.Tally = &wire.Tally{Panel: panel, Id: ledger.RoundID(a.form.Job.Id, 0, nil)}
+		a.form.Tally = &wire.Tally{Panel: panel, Id: state.RoundID(a.form.Job.Id, 0, nil)}
 		if err := a.Deliver(t.Context(), new(worker.Report)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}

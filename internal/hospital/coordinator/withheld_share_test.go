@@ -20,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -91,7 +92,7 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 
 // Among the answers of a quorum there are those of f+1 honest members. Until so many have come, the ledger may only be slow.
 func TestNoShareCountsAsWithheldBeforeAnHonestMemberHasGivenOne(t *testing.T) {
-	form := &ledger.Form{Key: tallytest.New(4, 3).Key}
+	form := &form.Form{Key: tallytest.New(4, 3).Key}
 	for given, want := range []int{0, 0, 1} {
 		shares := &coinCollector{form: form, tosses: map[string]*tossShares{"": {unchecked: make([]tally.SentShare, given)}}}
 		if got := shares.withheld(); got != want {
@@ -101,7 +102,7 @@ func TestNoShareCountsAsWithheldBeforeAnHonestMemberHasGivenOne(t *testing.T) {
 }
 
 // committedTo returns the first hospital's form for a submission, once a block holds its commitment to a digest.
-func committedTo(c *lt.Consortium, digest []byte) *ledger.Form {
+func committedTo(c *lt.Consortium, digest []byte) *form.Form {
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.ProofSample = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 1, 100
 	c.Launch(spec, slices.Repeat([]uint64{100}, 5), "ada")

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -79,7 +79,7 @@ func (s *Supplier) supplied(asked, sender *site.Member) {
 
 // FetchModel returns a tally's model, from whichever member gives it first.
 func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (s *Supplier) pullModel(ctx context.Context, t *wire.Tally, submission *wir
 	}
 	pull := link.Pull{
 		Line: s.line, Procedure: wireconnect.HospitalServiceGetModelProcedure, Request: &wire.Number{Tally: t.Number},
-		Size: int(min(submission.ModelBytes, ledger.MaxModelBytes)), Hash: submission.Model, OneByOne: true,
+		Size: int(min(submission.ModelBytes, form.MaxModelBytes)), Hash: submission.Model, OneByOne: true,
 		Members: func() []*link.Link { return links }, Faulty: identity.Faulty(len(links)),
 	}
 	if t.Number == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -43,7 +44,7 @@ func (f *Follower) hear(from *site.Member, news []*wire.Announced) error {
 		if err := identity.CheckQuorum(trust.Latest(), "announcement", ledger.AnnouncementDigest(trust.ID, a), signed.GetEndorsements()); err != nil {
 			return err
 		}
-		submission, err := ledger.SubmissionOf(t)
+		submission, err := form.SubmissionOf(t)
 		if err != nil {
 			return err
 		}

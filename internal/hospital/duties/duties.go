@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ func (d *State) next(view *ledger.View, name string) (*State, error) {
 			}
 		}
 		for _, widened := range duty.Widened {
-			if kept := next.Owed[widened.Tally]; kept != nil && ledger.AttemptOf(kept) != ledger.AttemptOf(widened) {
+			if kept := next.Owed[widened.Tally]; kept != nil && form.AttemptOf(kept) != form.AttemptOf(widened) {
 				next.Owed[widened.Tally] = proto.CloneOf(kept)
 				next.Owed[widened.Tally].NoiseWidth = widened.NoiseWidth
 				next.Owed[widened.Tally].AskedAgain = widened.AskedAgain

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ type joinings struct {
 func (r *registrar) checkApproval(ctx context.Context, st *standing, all []*standing, hurry bool) error {
 	test := new(standing)
 	for _, other := range all {
-		if other.Panel == ledger.TestPanel(st.Challenge) {
+		if other.Panel == form.TestPanel(st.Challenge) {
 			test = other
 		}
 	}
@@ -105,7 +106,7 @@ func (st *standing) hasReported(all []*standing) bool {
 }
 
 func showsReport(duty *wire.Duty, challenge string) bool {
-	return duty.GetDelivered() > 0 && (duty.Panel == ledger.TestPanel(challenge) || duty.Panel == ledger.FinalPanel(challenge))
+	return duty.GetDelivered() > 0 && (duty.Panel == form.TestPanel(challenge) || duty.Panel == form.FinalPanel(challenge))
 }
 
 // readJoinings reads the tallies that it has not read yet. A board would not do: it lacks those that are pending, or were set aside.
@@ -139,7 +140,7 @@ func (r *registrar) readJoinings(ctx context.Context) error {
 			return err
 		}
 		for i, t := range tallies {
-			if t.Panel == ledger.TestPanel(ledger.ChallengeOf(t.Panel)) && !slices.Contains(r.joined.teams[t.Panel], listed[i]) {
+			if t.Panel == form.TestPanel(form.ChallengeOf(t.Panel)) && !slices.Contains(r.joined.teams[t.Panel], listed[i]) {
 				r.joined.teams[t.Panel] = append(r.joined.teams[t.Panel], listed[i])
 			}
 		}

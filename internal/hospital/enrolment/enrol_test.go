@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -70,7 +70,7 @@ func TestTheSamePatientsUnderNewIDsAreWarnedOf(t *testing.T) {
 			file += fmt.Sprintf("%s%d,%d,well\n", prefix, i, first+i)
 		}
 		path := ht.WriteFile(t, prefix+".csv", file)
-		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(prefix), ht.Spec(prefix)))
+		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, form.TestPanel(prefix), ht.Spec(prefix)))
 		return &standing{set: set, Listing: settings.Listing{Path: path}}
 	}
 	first, renamed, apart := export("first", 0), export("second", 0), export("third", 50)
@@ -83,8 +83,8 @@ func TestTheSamePatientsUnderNewIDsAreWarnedOf(t *testing.T) {
 
 func TestATestSetNeverShutsItsHospitalOutOfTheFinal(t *testing.T) {
 	listed := func() (test, final *standing) {
-		return &standing{Listing: settings.Listing{Challenge: "first", Panel: ledger.TestPanel("first")}, problem: errUnenrolled},
-			&standing{Listing: settings.Listing{Challenge: "first", Panel: ledger.FinalPanel("first")}, problem: errUnenrolled}
+		return &standing{Listing: settings.Listing{Challenge: "first", Panel: form.TestPanel("first")}, problem: errUnenrolled},
+			&standing{Listing: settings.Listing{Challenge: "first", Panel: form.FinalPanel("first")}, problem: errUnenrolled}
 	}
 	test, final := listed()
 	if next := nextToEnrol([]*standing{test, final}, nil); next != final {
@@ -120,7 +120,7 @@ func TestThePatientsOfOneStatementAreNotDividedOtherwise(t *testing.T) {
 		if len(cuts) > 0 {
 			spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: "x", Values: []string{"a", "b", "c"}[:len(cuts)+1], Cuts: cuts}}, 5
 		}
-		panel := ledger.TestPanel(name)
+		panel := form.TestPanel(name)
 		return &standing{Listing: settings.Listing{Challenge: name, Panel: panel, Path: path}, set: lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, panel, spec))}
 	}
 	for name, c := range map[string]struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -83,7 +84,7 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 		return nil, err
 	}
 	e.describeCohort(r.site.Name, uint64(st.set.Records.Len()), panel, int(spec.MinHospitals))
-	if st.WithoutFinal && ledger.HasFinal(spec) {
+	if st.WithoutFinal && form.HasFinal(spec) {
 		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
 	}
 	return e, nil

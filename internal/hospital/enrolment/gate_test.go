@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -132,7 +133,7 @@ func TestNoJobWaitsForATrainingSetThatIsOverALimit(t *testing.T) {
 	policy := &wire.Policy{AnyTeam: true, Budget: lt.Must(privacy.Budget(8, 1e-6))}
 	for limit, stays := range map[float64]bool{0: true, 8: true, 0.5: false} {
 		st := &standing{consent: &wire.Consent{Policy: policy}}
-		st.Listing = settings.Listing{Challenge: "sepsis", Panel: ledger.TrainingPanel("sepsis"), Policy: policy, Delta: 1e-6, Limits: settings.Limits{MaxEpsilon: limit}}
+		st.Listing = settings.Listing{Challenge: "sepsis", Panel: form.TrainingPanel("sepsis"), Policy: policy, Delta: 1e-6, Limits: settings.Limits{MaxEpsilon: limit}}
 		if (st.policyToPost() != nil) != stays {
 			t.Errorf("with a limit of %g, it posts %v", limit, st.policyToPost())
 		}
@@ -142,7 +143,7 @@ func TestNoJobWaitsForATrainingSetThatIsOverALimit(t *testing.T) {
 // J2.
 func TestATrainingSetThatStandsOutIsRefused(t *testing.T) {
 	spec := ht.Spec("sepsis")
-	sample := lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().Load(t.Context(), ht.WriteFile(t, "sample.csv", patients("public", 0)), ledger.TestPanel("sepsis"), spec))
+	sample := lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().Load(t.Context(), ht.WriteFile(t, "sample.csv", patients("public", 0)), form.TestPanel("sepsis"), spec))
 	for from, standsOut := range map[int]bool{0: false, 1000: true} {
 		f := lt.Must(Foresee(t.Context(), spec, sample.Records, settings.Challenge{Name: "sepsis", Training: settings.Training{Records: ht.WriteFile(t, "training.csv", patients("p", from))}}))
 		if strings.Contains(fmt.Sprint(f.Refusals), "can be told from the public sample") != standsOut {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -90,8 +91,8 @@ func (st *standing) seesCorrected(earlier []*standing) error {
 
 // waitsForFinal reports whether this is a test set whose seat could shut the hospital out of the challenge's final.
 func (st *standing) waitsForFinal(all []*standing) bool {
-	return st.Panel == ledger.TestPanel(st.Challenge) && slices.ContainsFunc(all, func(other *standing) bool {
-		if other.Panel != ledger.FinalPanel(st.Challenge) {
+	return st.Panel == form.TestPanel(st.Challenge) && slices.ContainsFunc(all, func(other *standing) bool {
+		if other.Panel != form.FinalPanel(st.Challenge) {
 			return false
 		}
 		if other.enrolment == nil {

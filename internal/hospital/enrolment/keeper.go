@@ -18,7 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -253,7 +253,7 @@ func (k *Keeper) publish(standings []*standing) {
 			return
 		}
 		if st.problem == nil {
-			form := ledger.Form{Consortium: k.registrar.site.Trust.ID, Spec: st.set.Spec, Enrolment: st.enrolment, Key: st.key}
+			form := form.Form{Consortium: k.registrar.site.Trust.ID, Spec: st.set.Spec, Enrolment: st.enrolment, Key: st.key}
 			found[st.Panel] = &Seat{Set: st.set, Form: form, Frozen: st.open, surveyedUnder: st.Limits, roster: k.registrar.roster, vetted: st.NeedsApproval || st.hasReported(standings)}
 		}
 	}

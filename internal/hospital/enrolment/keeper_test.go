@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -40,15 +41,15 @@ const (
 )
 
 func TestAFirstReportWaitsForASurveyUnderANewRequirement(t *testing.T) {
-	test, final := ledger.TestPanel("sepsis"), ledger.FinalPanel("sepsis")
+	test, final := form.TestPanel("sepsis"), form.FinalPanel("sepsis")
 	for name, c := range map[string]struct {
 		before          string
 		surveyed, since string // the panel with a report, at the survey and after it
 		scores          bool
 	}{
 		"no report":                  {},
-		"only a round of training":   {since: ledger.TrainingPanel("sepsis")},
-		"only another challenge":     {since: ledger.TestPanel("stroke")},
+		"only a round of training":   {since: form.TrainingPanel("sepsis")},
+		"only another challenge":     {since: form.TestPanel("stroke")},
 		"a report before the survey": {surveyed: test, scores: true},
 		"a report since":             {since: test, scores: true},
 		"a longer list":              {before: "require_approval = true\n", scores: true},
@@ -77,7 +78,7 @@ func TestAFirstReportWaitsForASurveyUnderANewRequirement(t *testing.T) {
 }
 
 func TestATeamThatJoinedWhileApprovalWasLiftedIsNoticed(t *testing.T) {
-	r, panel := keeperOf(t, new(settings.Config)).registrar, ledger.TestPanel("sepsis")
+	r, panel := keeperOf(t, new(settings.Config)).registrar, form.TestPanel("sepsis")
 	check := func(required bool) error {
 		st := &standing{Listing: settings.Listing{Challenge: "sepsis", Panel: panel, Path: "r", NeedsApproval: required, LiftsApproval: !required}, enrolment: new(wire.Enrolment)}
 		st.consent = &wire.Consent{Policy: &wire.Policy{RequiresApproval: true}} // a lifting is posted after its survey
@@ -118,7 +119,7 @@ func TestAWithdrawalHoldsWithoutTheLedger(t *testing.T) {
 			w := keeperOf(t, cfg)
 			w.found = Seats{}
 			for _, l := range lt.Must(settings.Listings(cfg.Joined())) {
-				w.found[l.Panel] = &Seat{Form: ledger.Form{Spec: ht.Spec("sepsis")}, Policy: l.Policy, Frozen: true}
+				w.found[l.Panel] = &Seat{Form: form.Form{Spec: ht.Spec("sepsis")}, Policy: l.Policy, Frozen: true}
 			}
 			w.Seats.Set(w.found)
 			w.duties.Set(&duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Owed: []uint64{1}}}}})
@@ -128,9 +129,9 @@ func TestAWithdrawalHoldsWithoutTheLedger(t *testing.T) {
 			time.Sleep(lookEvery)
 			synctest.Wait()
 			now, _ := w.Seats.Get()
-			seat := now.Ready(ledger.TrainingPanel("sepsis"))
+			seat := now.Ready(form.TrainingPanel("sepsis"))
 			trains := seat != nil && ledger.Objects(seat.Policy, &wire.Job{Team: "owls", Spec: new(wire.JobSpec)}, 0) == ""
-			if scores := now.Ready(ledger.TestPanel("sepsis")) != nil; scores != c.scores || trains != c.trains {
+			if scores := now.Ready(form.TestPanel("sepsis")) != nil; scores != c.scores || trains != c.trains {
 				t.Errorf("%s: it scores: %v; it trains: %v", name, scores, trains)
 			}
 		})
@@ -156,8 +157,8 @@ func TestAFalseIsNotLostToASaveInPlace(t *testing.T) {
 
 func TestReportsGoOnOnceTheSettingsArePutRight(t *testing.T) {
 	path := ht.WriteFile(t, "hospital.toml", northTop+sepsisTable)
-	k, panel := keeperOf(t, lt.Must(settings.ReadConfig(path))), ledger.TestPanel("sepsis")
-	k.found = Seats{panel: {Form: ledger.Form{Spec: ht.Spec("sepsis")}, Frozen: true}}
+	k, panel := keeperOf(t, lt.Must(settings.ReadConfig(path))), form.TestPanel("sepsis")
+	k.found = Seats{panel: {Form: form.Form{Spec: ht.Spec("sepsis")}, Frozen: true}}
 	for _, mistake := range []string{"[[", ""} {
 		ht.WantError(t, os.WriteFile(path, []byte(northTop+sepsisTable+mistake), 0o600), "")
 		k.ConfirmConsent()

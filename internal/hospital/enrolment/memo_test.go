@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -26,10 +27,10 @@ import (
 // K2.
 func TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain(t *testing.T) {
 	const table = "[[challenge]]\nname = 'sepsis'\ntraining.records = 't'\n"
-	panel := ledger.TrainingPanel("sepsis")
+	panel := form.TrainingPanel("sepsis")
 	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", 0)), panel, ht.Spec("sepsis")))
 	lost := keeperOf(t, new(settings.Config)).registrar
-	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: ledger.TestPanel("stroke")}, {Panel: panel}}}
+	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: form.TestPanel("stroke")}, {Panel: panel}}}
 	kept := lost.nextMemo(memo{}, record, draft{withdrawn: []string{"7", "8"}})
 	for name, c := range map[string]struct {
 		list, top, line             string
@@ -99,7 +100,7 @@ func TestAMemoMissesAnyOnePatientOfALongList(t *testing.T) {
 
 // running returns a keeper that has a seat for training, and the hospital's record on the ledger.
 func running(t *testing.T, top, line string) (*Keeper, *wire.Hospital) {
-	panel := ledger.TrainingPanel("sepsis")
+	panel := form.TrainingPanel("sepsis")
 	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", 0)), panel, ht.Spec("sepsis")))
 	k := keeperOf(t, lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", top+northTop+"[[challenge]]\nname = 'sepsis'\ntraining.records = 't'\n"+line))))
 	k.publish([]*standing{{Listing: k.listed[0], open: true, enrolment: set.AsEnrolled(), set: set}})
@@ -170,8 +171,8 @@ func TestAReportTrueUndoesOnlyTheRetirementsBeforeIt(t *testing.T) {
 // F380.
 func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
 	spec := &wire.ChallengeSpec{Shape: []uint32{3, 224, 224}}
-	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: ledger.TestPanel("tables")}, {Panel: ledger.TestPanel("scans")}, {Panel: ledger.FinalPanel("scans")}}}
-	chosen := map[string]bool{ledger.TestPanel("scans"): true, ledger.FinalPanel("scans"): false}
+	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: form.TestPanel("tables")}, {Panel: form.TestPanel("scans")}, {Panel: form.FinalPanel("scans")}}}
+	chosen := map[string]bool{form.TestPanel("scans"): true, form.FinalPanel("scans"): false}
 	lost, next := keeperOf(t, new(settings.Config)).registrar, keeperOf(t, new(settings.Config)).registrar
 	next.site.Trust = lost.site.Trust
 	for panel, first := range chosen {

@@ -6,14 +6,14 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
 // F325. Each file has patient p, in a column that its commitment does not cover.
 func TestAColumnOfIDsThatWasPassedOverStillShowsItsPatients(t *testing.T) {
 	listed := func(challenge, file, idColumn string) *standing {
-		st := &standing{Listing: settings.Listing{Challenge: challenge, Panel: ledger.TestPanel(challenge), Path: ht.WriteFile(t, "records.csv", file)}, open: true}
+		st := &standing{Listing: settings.Listing{Challenge: challenge, Panel: form.TestPanel(challenge), Path: ht.WriteFile(t, "records.csv", file)}, open: true}
 		st.Limits.IDColumn, st.Limits.OneRowPerPatient = idColumn, true
 		st.set = lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().WithIDColumn(idColumn).Load(t.Context(), st.Path, st.Panel, ht.Spec(challenge)))
 		st.enrolment = st.set.AsEnrolled()

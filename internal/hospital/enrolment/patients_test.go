@@ -19,7 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -36,7 +36,7 @@ func TestVisitsBesidePatientsAreRefusedInEveryFormat(t *testing.T) {
 	asParquet := filepath.Join(t.TempDir(), "records.parquet")
 	lt.Must(0, parquet.WriteFile(asParquet, []visit{{1, 4, 1, "ill"}, {2, 4, 2, "ill"}, {3, 4, 3, "ill"}, {4, 9, 4, "well"}}))
 	for _, path := range []string{asParquet, ht.WriteFile(t, "records.csv", "id,patient_id,x,y\n1,4,1,ill\n2,4,2,ill\n3,4,3,ill\n4,9,4,well\n")} {
-		st := &standing{Listing: settings.Listing{Challenge: "sepsis", Panel: ledger.TestPanel("sepsis"), Path: path}}
+		st := &standing{Listing: settings.Listing{Challenge: "sepsis", Panel: form.TestPanel("sepsis"), Path: path}}
 		st.set = lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, st.Panel, ht.Spec("sepsis")))
 		ht.WantError(t, st.checkProtection(), `id_column = "patient_id"`)
 		_, err := st.holding().leaveOut([]string{"4"}, nil) // if it has been enrolled all the same
@@ -110,7 +110,7 @@ func TestAWithdrawalTakesOutJustThatPatientOrStopsTheSet(t *testing.T) {
 
 func TestAnotherSpellingOfAnIDIsNotPassedOver(t *testing.T) {
 	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}, open: true}
-	h.set = lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().Load(t.Context(), h.Path, ledger.TrainingPanel("sepsis"), ht.Spec("sepsis")))
+	h.set = lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().Load(t.Context(), h.Path, form.TrainingPanel("sepsis"), ht.Spec("sepsis")))
 	_, err := planWithdrawals([]holding{h}, []string{"ab7"}, nil)
 	ht.WantError(t, err, "withdraw that spelling too")
 	_, err = planWithdrawals([]holding{h}, []string{"AB 7"}, []string{"ab7"})
@@ -129,8 +129,8 @@ func offline(t *testing.T, more string) *settings.Config {
 	served.Challenges = nil
 	r := lt.Must(openRegistrar(&served, nil))
 	defer r.site.Close()
-	set := lt.Must(r.loader.Load(t.Context(), cfg.Challenges[0].Training.Records, ledger.TrainingPanel("sepsis"), spec))
-	ht.WantError(t, r.memory.NoteServed(ledger.TrainingPanel("sepsis"), set.Commitment, spec), "")
+	set := lt.Must(r.loader.Load(t.Context(), cfg.Challenges[0].Training.Records, form.TrainingPanel("sepsis"), spec))
+	ht.WantError(t, r.memory.NoteServed(form.TrainingPanel("sepsis"), set.Commitment, spec), "")
 	ht.WantError(t, os.WriteFile(filepath.Join(cfg.Data, "seen"), fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600), "")
 	return cfg
 }
@@ -212,7 +212,7 @@ func TestARunningNodeForgetsNoWithdrawalWhenItsListsAreRestored(t *testing.T) {
 
 func TestANodePassesOverNoOtherSpellingOnItsList(t *testing.T) {
 	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}, open: true}
-	h.set = lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), h.Path, ledger.TrainingPanel("sepsis"), ht.Spec("sepsis")))
+	h.set = lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), h.Path, form.TrainingPanel("sepsis"), ht.Spec("sepsis")))
 	for _, c := range []struct {
 		listed         []string
 		allowed, stops bool

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -41,7 +42,7 @@ func (r *registrar) plan(st *standing, view *ledger.View, hurry bool) *reading {
 		next.err = errAwaitsCommand
 	case !r.files[st.Panel].isStale(st):
 		next.file = r.files[st.Panel]
-	case hurry && ledger.HasLargeRecords(next.spec):
+	case hurry && form.HasLargeRecords(next.spec):
 		next.err = errStillReading
 	default:
 		next.isDue = true
@@ -60,7 +61,7 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 			continue
 		}
 		st, weight := next.st, int64(bytesAtOnce)
-		if info, err := os.Stat(st.Path); err == nil && !info.IsDir() && !ledger.HasLargeRecords(next.spec) {
+		if info, err := os.Stat(st.Path); err == nil && !info.IsDir() && !form.HasLargeRecords(next.spec) {
 			weight = info.Size()
 		}
 		anyDue = true
@@ -80,7 +81,7 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 			}
 			loader := r.loader.WithIDColumn(st.Limits.IDColumn).WithFirstPixels(firstPixels)
 			next.file.set, next.err = loader.LoadEnrolled(ctx, st.Path, st.Panel, next.spec, next.committed)
-			if _, inRow := errors.AsType[*records.RowError](next.err); inRow && ledger.HasLargeRecords(next.spec) {
+			if _, inRow := errors.AsType[*records.RowError](next.err); inRow && form.HasLargeRecords(next.spec) {
 				next.file.fault = next.err
 			}
 		})

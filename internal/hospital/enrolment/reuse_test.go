@@ -7,7 +7,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -35,7 +35,7 @@ func TestRecordsServeALaterChallengeOnlyWholeAndOnTheSameTerms(t *testing.T) {
 		"one that names another":        {change: func(_, l *wire.ChallengeSpec) { l.SameRecordsAs = "third" }, want: "shares records with"},
 		"a final for an open board":     {firstPanel: "first/final", want: "shares records with"},
 		"an open board for a final":     {panel: "later/final", want: "shares records with"},
-		"training":                      {firstPanel: ledger.TrainingPanel("first"), panel: ledger.TrainingPanel("later"), want: "shares records with"},
+		"training":                      {firstPanel: form.TrainingPanel("first"), panel: form.TrainingPanel("later"), want: "shares records with"},
 		"exact counts after noise":      {change: func(_, l *wire.ChallengeSpec) { l.Noise = nil }, want: "exact counts would undo"},
 		"noise beside exact counts":     {change: func(f, _ *wire.ChallengeSpec) { f.Noise = nil }, want: "no privacy budget can hold"},
 		"more than was left":            {change: func(_, l *wire.ChallengeSpec) { l.Noise.LeftPerMille-- }, want: "have left 400"},

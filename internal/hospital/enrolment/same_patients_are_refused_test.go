@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -22,7 +22,7 @@ func TestTheSamePatientsUnderNewIDsAreRefused(t *testing.T) {
 			file += fmt.Sprintf("%s%d,%d,well\n", name, i, i)
 		}
 		path := ht.WriteFile(t, name+".csv", file)
-		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(name), ht.Spec(name)))
+		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, form.TestPanel(name), ht.Spec(name)))
 		return &standing{set: set, open: true, Listing: settings.Listing{Path: path}}
 	}
 	first, second := export("first"), export("second")
@@ -41,8 +41,8 @@ func TestTheSamePatientsUnderNewIDsAreRefused(t *testing.T) {
 // F372.
 func TestFrozenSetsThatOverlapDoNotServeInTurn(t *testing.T) {
 	frozen := func(name string, from int) *standing {
-		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", from)), ledger.TestPanel(name), ht.Spec(name)))
-		return &standing{Listing: settings.Listing{Panel: ledger.TestPanel(name)}, set: set, terms: set.Spec, enrolment: set.AsEnrolled(), open: true}
+		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", patients("", from)), form.TestPanel(name), ht.Spec(name)))
+		return &standing{Listing: settings.Listing{Panel: form.TestPanel(name)}, set: set, terms: set.Spec, enrolment: set.AsEnrolled(), open: true}
 	}
 	for _, c := range []struct {
 		atHand              *recordset.Set

@@ -9,13 +9,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A Seat is an enrolment that the hospital has the records for. It is immutable.
 type Seat struct {
 	Set    *recordset.Set
-	Form   ledger.Form  // with no tally filled in
+	Form   form.Form    // with no tally filled in
 	Policy *wire.Policy // the operator's, on a training panel
 	// Withdrawn has the places of the records whose patients have withdrawn, rising.
 	Withdrawn []int
@@ -99,7 +100,7 @@ func (s Seats) MayProve() bool {
 // TestSets returns the sets on which models are scored.
 func (s Seats) TestSets() (sets []*recordset.Set) {
 	for panel, seat := range s {
-		if panel != ledger.TrainingPanel(seat.Form.Spec.Name) {
+		if panel != form.TrainingPanel(seat.Form.Spec.Name) {
 			sets = append(sets, seat.Set)
 		}
 	}

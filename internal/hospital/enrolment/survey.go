@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -35,7 +36,7 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 	}
 	var standings []*standing
 	for _, duty := range record.Duties {
-		st := &standing{Listing: settings.Listing{Challenge: ledger.ChallengeOf(duty.Panel), Panel: duty.Panel}, duty: duty, problem: errNotListed}
+		st := &standing{Listing: settings.Listing{Challenge: form.ChallengeOf(duty.Panel), Panel: duty.Panel}, duty: duty, problem: errNotListed}
 		st.enrolment, err = self.Enrolment(duty.Panel, r.site.Name)
 		if err != nil {
 			return nil, nil, err
@@ -153,7 +154,7 @@ func (r *registrar) termsOf(st *standing, view *ledger.View) (_ *wire.ChallengeS
 	if err != nil {
 		return nil, nil, err
 	}
-	if st.Panel == ledger.FinalPanel(st.Challenge) && !ledger.HasFinal(challenge.Spec) {
+	if st.Panel == form.FinalPanel(st.Challenge) && !form.HasFinal(challenge.Spec) {
 		return nil, nil, fmt.Errorf("%s has no final; remove final_records from the settings", st.Challenge)
 	}
 	st.open, st.keyEpoch, st.rules = challenge.Open, challenge.KeyEpoch, view.At().Rules

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -55,7 +55,7 @@ func TestANewSetNeedsIDsAndABudgetWithinTheLimits(t *testing.T) {
 		"which of them is stated":  {"id,patient_id,x,y\n1,a,1,ill\n", 8, 1e-6, settings.Limits{IDColumn: "id"}, ""},
 		"ids that are named":       {named, 8, 1e-6, settings.Limits{IDColumn: "Patient_ID"}, ""},
 	} {
-		for _, panel := range []string{ledger.TestPanel("sepsis"), ledger.FinalPanel("sepsis"), ledger.TrainingPanel("sepsis")} {
+		for _, panel := range []string{form.TestPanel("sepsis"), form.FinalPanel("sepsis"), form.TrainingPanel("sepsis")} {
 			t.Run(name+" in "+panel, func(t *testing.T) {
 				spec, budget := ht.Spec("sepsis"), lt.Must(privacy.Budget(c.epsilon, c.delta))
 				st := &standing{Listing: settings.Listing{Challenge: "sepsis", Panel: panel, Limits: c.limits}}
@@ -77,7 +77,7 @@ func TestANewSetNeedsIDsAndABudgetWithinTheLimits(t *testing.T) {
 
 func TestASetWhoseIDsVersion1PassedOverStaysEnrolledAndGuardsNewSets(t *testing.T) {
 	on := func(challenge, file, enrolledAs string) *standing {
-		st := &standing{Listing: settings.Listing{Challenge: challenge, Panel: ledger.TestPanel(challenge), Path: ht.WriteFile(t, "records.csv", file)}, open: true}
+		st := &standing{Listing: settings.Listing{Challenge: challenge, Panel: form.TestPanel(challenge), Path: ht.WriteFile(t, "records.csv", file)}, open: true}
 		if enrolledAs != "" {
 			st.enrolment = &wire.Enrolment{Commitment: recordsettest.Of(t, challenge, enrolledAs).Commitment}
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // askMembersFor is how long a withdrawal waits for the terms of a set that the node has never served, before it does without.
@@ -92,7 +92,7 @@ func (r *registrar) holdings(ctx context.Context, listed []settings.Listing) ([]
 	all := slices.Clone(listed)
 	for _, panel := range slices.Sorted(maps.Keys(served)) {
 		if !slices.ContainsFunc(listed, func(l settings.Listing) bool { return l.Panel == panel }) {
-			all = append(all, settings.Listing{Challenge: ledger.ChallengeOf(panel), Panel: panel})
+			all = append(all, settings.Listing{Challenge: form.ChallengeOf(panel), Panel: panel})
 		}
 	}
 	readings := make([]*reading, len(all))

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -66,7 +66,7 @@ func (s *server) borrow(ctx context.Context, conn call, task *ww.Task, set *reco
 
 func (b *borrowing) listen() {
 	for {
-		m, follows, err := b.conn.Receive(ledger.MaxModelBytes)
+		m, follows, err := b.conn.Receive(form.MaxModelBytes)
 		if err != nil {
 			b.giveBack(errLinkLost)
 			return
@@ -124,10 +124,10 @@ func (b *borrowing) TossCoin(ctx context.Context, digest []byte) (value coin.Val
 	return value, new(wire.Coin), err
 }
 
-func (b *borrowing) Seed(ctx context.Context) (_ ledger.Form, seed [32]byte, _ error) {
+func (b *borrowing) Seed(ctx context.Context) (_ form.Form, seed [32]byte, _ error) {
 	a, err := b.ask(ctx, &ww.Message{Is: &ww.Message_WantSeed{WantSeed: new(ww.Empty)}}, nil)
 	if err != nil {
-		return ledger.Form{}, seed, err
+		return form.Form{}, seed, err
 	}
 	form, err := a.GetSeed().GetForm().Parse()
 	b.number = form.Tally.GetNumber()

@@ -19,7 +19,7 @@ import (
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -37,13 +37,13 @@ func workersOnly(set *recordset.Set, cores ...int) *Fleet {
 
 func jobOn(set *recordset.Set, due int, modelBytes uint32) worker.Job {
 	tally := &wire.Tally{Submission: &wire.Signed{Payload: wire.Encode(&wire.Submission{ModelBytes: modelBytes})}}
-	return worker.Job{Set: set, Form: ledger.Form{Spec: set.Spec, Tally: tally}, Turn: schedule.Turn{Due: time.Unix(int64(due), 0)}}
+	return worker.Job{Set: set, Form: form.Form{Spec: set.Spec, Tally: tally}, Turn: schedule.Turn{Due: time.Unix(int64(due), 0)}}
 }
 
 // The machines say that they have one core each, and some are slower. Each does its jobs one at a time.
 func TestABurstIsSharedByHowFastMachinesReallyAre(t *testing.T) {
 	set := recordsettest.Of(t, "sepsis", "0,well", "1,ill")
-	for _, modelBytes := range []uint32{1, ledger.LargeRunBytes + 1} {
+	for _, modelBytes := range []uint32{1, form.LargeRunBytes + 1} {
 		const jobs = 1000
 		f, takes, random := workersOnly(set, 1, 1, 1, 1), []int{10, 10, 20, 40}, rand.New(rand.NewPCG(1, 2))
 		var left []*ticket
@@ -100,7 +100,7 @@ func TestJobsThatWaitInALaterTierKeepNoOtherFromItsPlace(t *testing.T) {
 	set := recordsettest.Of(t, "sepsis", "0,well", "1,ill")
 	f := workersOnly(set, 1, 1)
 	for due := range 10 * leastPlaces {
-		f.queue(jobOn(set, due, ledger.LargeRunBytes+1), false)
+		f.queue(jobOn(set, due, form.LargeRunBytes+1), false)
 		long := f.queue(jobOn(set, due, 1), false)
 		if long.on == nil {
 			t.Fatalf("job %d has no place", due)

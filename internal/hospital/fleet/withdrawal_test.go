@@ -28,8 +28,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -135,14 +135,14 @@ func enrolWithout(t *testing.T, spec *wire.ChallengeSpec, absent []int) *withdra
 	if spec.Inputs != nil {
 		path = folder
 	}
-	set, key := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(spec.Name), spec)), collectiveKey.Key
+	set, key := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, form.TestPanel(spec.Name), spec)), collectiveKey.Key
 	enrol := lt.Must(set.Enrolment(key, 0, 3))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records, Subgroups: set.Subgroups}
-	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
+	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
 	c := &withdrawing{t: t, features: enrol.FeatureCommitments}
-	c.job = worker.Job{Coordinator: c, Set: set, Form: ledger.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}}
+	c.job = worker.Job{Coordinator: c, Set: set, Form: form.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}}
 	return c
 }
 
@@ -225,17 +225,17 @@ func TestEveryKindOfScoreLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 				t.Run(fmt.Sprintf("%s %s, in a pair: %t", name, where, isPair), func(t *testing.T) {
 					spec := termsWith(t, lines)
 					c, entry := enrolWithout(t, spec, nil), entryFor(spec, isPair)
-					form := &c.job.Form
+					asked := &c.job.Form
 					submission := &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(entry.File), Bins: entry.Bins})}
-					c.file, form.Tally = entry.File, &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: entry.Due(), Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
-					layout := lt.Must(form.Layout())
+					c.file, asked.Tally = entry.File, &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: entry.Due(), Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
+					layout := lt.Must(asked.Layout())
 					for i, sent := range c.run(queue) {
 						kept := c.reports[i].Kept
 						if other := seeds[[32]byte(kept.Seed)]; other != nil && other != c {
 							t.Error("it has another task's seed")
 						}
 						seeds[[32]byte(kept.Seed)] = c
-						want, sums := layout.Remaining(countsWithout(t, form, entry, withdrawals[i])), layout.Sums()
+						want, sums := layout.Remaining(countsWithout(t, asked, entry, withdrawals[i])), layout.Sums()
 						for j, sum := range sums {
 							at := len(want) - len(sums) + j
 							want[at] += uint64(i+1) * (sum.Steps - layout.Offsets()[at]/layout.Withdrawals)
@@ -244,11 +244,11 @@ func TestEveryKindOfScoreLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 							t.Errorf("report %d counts %v, and should count %v", i, got, want)
 						}
 						sent.Row.Statement.SplitsSeed = kept.SplitsSeed
-						if !tallyprover.Encrypts(form.Key, sent.Row.Statement, sent.Row.Bytes, kept.Counts, [32]byte(kept.Seed)) {
+						if !tallyprover.Encrypts(asked.Key, sent.Row.Statement, sent.Row.Bytes, kept.Counts, [32]byte(kept.Seed)) {
 							t.Errorf("the audit log would not open report %d", i)
 						}
 						if strings.HasPrefix(name, "proved") {
-							sent.Model, sent.Features = entry.Proved, lt.Must(inference.ParseEnrolment(ledger.Schema(spec), patients, c.features))
+							sent.Model, sent.Features = entry.Proved, lt.Must(inference.ParseEnrolment(form.Schema(spec), patients, c.features))
 							ht.WantError(t, proving.Check([]proving.Sent{sent})[0].Inference, "")
 						}
 					}
@@ -258,7 +258,7 @@ func TestEveryKindOfScoreLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 	}
 }
 
-func countsWithout(t *testing.T, form *ledger.Form, entry *prepare.Entry, absent []int) []uint64 {
+func countsWithout(t *testing.T, form *form.Form, entry *prepare.Entry, absent []int) []uint64 {
 	set := enrolWithout(t, form.Spec, absent).job.Set
 	if entry.Proved != nil {
 		return lt.Must(set.Integers.Count(entry.Proved))
@@ -272,7 +272,7 @@ func TestARoundOfTrainingLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 	spec := termsWith(t, "inference = 'off'\ntargets = [{ label = 'y', classes = ['well', 'ill'] }]")
 	var noises [][]uint64
 	w := lt.Must(worker.New(t.Context(), &settings.Config{Cores: 2}, slog.New(slog.NewTextHandler(t.Output(), nil)), worker.Hooks{
-		Noise: func(_ *ledger.Form, noise []uint64) { noises = append(noises, noise) },
+		Noise: func(_ *form.Form, noise []uint64) { noises = append(noises, noise) },
 	}))
 	defer w.Close()
 	for _, isCalibrated := range []bool{false, true} {

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -219,7 +220,7 @@ func (m *Memory) retireAfterRestore(restore *wire.Restore, record *wire.Hospital
 	}
 	doubted := restore.Challenges
 	for _, l := range listed {
-		if !slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool { return ledger.ChallengeOf(duty.Panel) == l.Challenge }) {
+		if !slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool { return form.ChallengeOf(duty.Panel) == l.Challenge }) {
 			doubted = append(doubted, l.Challenge)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -30,7 +30,7 @@ func areAllSaidToLoseNothing(g checkpoint.Generation) bool {
 func (m *Memory) servedSince(ctx context.Context, record *wire.Hospital, height, followed uint64) (challenges []string, _ error) {
 	for _, duty := range record.Duties {
 		if followed > height {
-			challenges = append(challenges, ledger.ChallengeOf(duty.Panel))
+			challenges = append(challenges, form.ChallengeOf(duty.Panel))
 			continue
 		}
 		if duty.Delivered == 0 {
@@ -45,7 +45,7 @@ func (m *Memory) servedSince(ctx context.Context, record *wire.Hospital, height,
 			return nil, err
 		}
 		if t.Saved.GetHeight() > height {
-			challenges = append(challenges, ledger.ChallengeOf(duty.Panel))
+			challenges = append(challenges, form.ChallengeOf(duty.Panel))
 		}
 	}
 	return challenges, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -77,7 +78,7 @@ func (m *Memory) ServedOn(panel string) (commitment []byte, _ *wire.ChallengeSpe
 		return nil, nil, err
 	}
 	spec, err := wire.Decode[wire.ChallengeSpec](content[min(wire.HashSize, len(content)):])
-	if err != nil || ledger.CheckAdmittedSpec(spec) != nil {
+	if err != nil || form.CheckAdmittedSpec(spec) != nil {
 		return nil, nil, fmt.Errorf("%s is damaged; restore it from a backup", path)
 	}
 	return content[:wire.HashSize], spec, nil
@@ -112,7 +113,7 @@ func (m *Memory) retireAfterFork() error {
 func (m *Memory) noteEarlier(record *wire.Hospital) error {
 	err := durable.MkdirAll(filepath.Join(m.site.Data, earlierFolder), 0o700)
 	for _, panel := range reportedOn(record) {
-		err = errors.Join(err, m.note(nil, earlierFolder, ledger.ChallengeOf(panel)))
+		err = errors.Join(err, m.note(nil, earlierFolder, form.ChallengeOf(panel)))
 	}
 	return err
 }
@@ -132,7 +133,7 @@ func (m *Memory) completeVersion1(self *ledger.View, record *wire.Hospital) erro
 func (m *Memory) noteServedEarlier(self *ledger.View, record *wire.Hospital) error {
 	for _, panel := range reportedOn(record) {
 		enrolment, noEnrolment := self.Enrolment(panel, m.site.Name)
-		challenge, noChallenge := self.Challenge(ledger.ChallengeOf(panel))
+		challenge, noChallenge := self.Challenge(form.ChallengeOf(panel))
 		if err := errors.Join(noEnrolment, noChallenge); err != nil {
 			return err
 		}
@@ -157,7 +158,7 @@ func reportedOn(record *wire.Hospital) (panels []string) {
 // once for each recovery, so that the operator can overrule it. After a crash, the next call finishes.
 func (m *Memory) RetireDoubted(record *wire.Hospital) (retired []string, _ error) {
 	for _, duty := range record.GetDuties() {
-		challenge, height := ledger.ChallengeOf(duty.Panel), fmt.Sprint(duty.DoubtedHeight)
+		challenge, height := form.ChallengeOf(duty.Panel), fmt.Sprint(duty.DoubtedHeight)
 		if duty.DoubtedHeight == 0 || exists(filepath.Join(m.site.Data, heededFolder, challenge, height)) {
 			continue
 		}
@@ -314,7 +315,7 @@ func (m *Memory) Served() (map[string][]byte, error) {
 	}
 	commitments := map[string][]byte{}
 	for _, challenge := range challenges {
-		for _, panel := range []string{ledger.TestPanel(challenge.Name()), ledger.FinalPanel(challenge.Name()), ledger.TrainingPanel(challenge.Name())} {
+		for _, panel := range []string{form.TestPanel(challenge.Name()), form.FinalPanel(challenge.Name()), form.TrainingPanel(challenge.Name())} {
 			commitment, _, err := m.ServedOn(panel)
 			if err != nil {
 				return nil, err

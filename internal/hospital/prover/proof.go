@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -79,7 +79,7 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 }
 
 // Count runs a model. It is for an audit, whose time nobody outside sees.
-func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) (*recordset.Results, error) {
+func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *form.Form, file []byte) (*recordset.Results, error) {
 	p, err := s.Get()
 	if err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func (f *Proof) ask(ctx context.Context, request *ww.Message, follows []byte, co
 }
 
 // Work is [proving.Model.Work], with a form's strides.
-func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work modelprover.Work, err error) {
+func (f *Proof) Work(ctx context.Context, form *form.Form) (work modelprover.Work, err error) {
 	encoded := f.work
 	if form.Tally.Sampling != f.sampling {
 		_, encoded, err = f.ask(ctx, &ww.Message{Is: &ww.Message_Estimate{Estimate: ww.FormOf(form)}}, nil, 1, toAdmitSmall)
@@ -144,7 +144,7 @@ func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work modelprover.W
 }
 
 // Commit is [proving.TestSet.Commit]. Only a test's lying hospital has a falsifyEvery other than 0.
-func (f *Proof) Commit(ctx context.Context, form *ledger.Form, cores int, estimate time.Duration, falsifyEvery int) (digest []byte, _ *recordset.Results, _ error) {
+func (f *Proof) Commit(ctx context.Context, form *form.Form, cores int, estimate time.Duration, falsifyEvery int) (digest []byte, _ *recordset.Results, _ error) {
 	request := &ww.Commit{Form: ww.FormOf(form), Cores: uint32(cores), FalsifyEvery: uint32(falsifyEvery)}
 	answer, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, cores, estimate+toAdmitSmall)
 	if err != nil {
@@ -156,7 +156,7 @@ func (f *Proof) Commit(ctx context.Context, form *ledger.Form, cores int, estima
 
 // Begin takes the arguments of [proving.Results.Prove]. The form may be newer than the commitment's.
 // It returns once the tables are made, which the prover starts on as soon as it has committed.
-func (f *Proof) Begin(ctx context.Context, form *ledger.Form, sample coin.Value, seed [32]byte) error {
+func (f *Proof) Begin(ctx context.Context, form *form.Form, sample coin.Value, seed [32]byte) error {
 	request := &ww.Prove{Form: ww.FormOf(form), Coin: sample[:], Seed: seed[:]}
 	_, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Prove{Prove: request}}, nil, 1, toPrepare)
 	return err

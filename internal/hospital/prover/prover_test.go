@@ -20,7 +20,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,7 +29,7 @@ import (
 type scene struct {
 	set   *recordset.Set
 	entry *prepare.Entry
-	form  ledger.Form
+	form  form.Form
 }
 
 func newScene(t *testing.T, width, depth int) scene {
@@ -38,11 +38,11 @@ func newScene(t *testing.T, width, depth int) scene {
 		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)},
 	}).Spec())
 	path := ht.WriteFile(t, "records.csv", "a,b,c,d,y\n0,1,2,3,well\n-4,5,6,-7,ill\n8,8,0,1,ill\n")
-	s := scene{set: lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(spec.Name), spec))}
+	s := scene{set: lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, form.TestPanel(spec.Name), spec))}
 	s.entry = lt.Must(prepare.InBins(spec, modeltest.ManyUnits(4, width, depth), nil))
 	submission := &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(s.entry.File), Bins: s.entry.Bins})}
 	tally := &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: s.entry.Due(), Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}
-	s.form = ledger.Form{Spec: spec, Tally: tally, Enrolment: &wire.Enrolment{Records: 3}, Key: tallytest.New(4, 3).Key}
+	s.form = form.Form{Spec: spec, Tally: tally, Enrolment: &wire.Enrolment{Records: 3}, Key: tallytest.New(4, 3).Key}
 	return s
 }
 

@@ -23,7 +23,7 @@ import (
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -114,7 +114,7 @@ type conversation struct {
 	set     *recordset.Set
 	model   *proving.Model
 	isLarge bool
-	form    ledger.Form // which the results point to
+	form    form.Form // which the results point to
 	results *modelprover.Results
 }
 
@@ -132,7 +132,7 @@ func (c *conversation) serve() {
 		defer close(c.requests)
 		defer hangUp()
 		for {
-			m, follows, err := c.conn.Receive(ledger.UsualModelBytes)
+			m, follows, err := c.conn.Receive(form.UsualModelBytes)
 			switch pause, isPause := m.GetIs().(*ww.Message_Paused); {
 			case err != nil:
 				return

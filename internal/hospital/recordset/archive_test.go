@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -23,7 +23,7 @@ func TestAZippedSetWithTwoTablesIsReadOnlyAsItWasEnrolled(t *testing.T) {
 		return ht.WriteFile(t, "records.zip", file.String())
 	}
 	const older, newer = "x,y,note\n1,well,\n2,ill,\n", "x,y,note\n1,ill,\n2,well,\n"
-	spec, panel, loader := ht.Spec("notes"), ledger.TestPanel("notes"), testLoader(ht.Key)
+	spec, panel, loader := ht.Spec("notes"), form.TestPanel("notes"), testLoader(ht.Key)
 	spec.Inputs = []*wire.Input{{Name: "note", Shape: []uint32{2}, Missing: true}}
 	commitment := func(table string) []byte {
 		return lt.Must(loader.Load(t.Context(), zipped(table), panel, spec)).Commitment

@@ -13,7 +13,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -24,7 +24,7 @@ func TestManyRecordsIDsAndLabelsAreKeptOnDiskAndStayTheSame(t *testing.T) {
 	for i := range many {
 		fmt.Fprintf(&file, "patient-%d,%f,%s\n", i, float64(i%1009)/1009, []string{"well", "ill"}[i%7%2])
 	}
-	path, panel := ht.WriteFile(t, "many.csv", "id,x,y\n"+file.String()), ledger.TestPanel("sepsis")
+	path, panel := ht.WriteFile(t, "many.csv", "id,x,y\n"+file.String()), form.TestPanel("sepsis")
 	few := ht.WriteFile(t, "few.csv", "id,x,y\npatient-139999,0.5,ill\npatient-140000,0.5,well\n")
 	proved := lt.Must((&challenge.File{
 		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},

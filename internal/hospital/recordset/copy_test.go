@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/workerwire"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,13 +39,13 @@ targets = [{ label = 'lesion', mask = { input = 'scan', axes = 2 } }]`)))
 		}
 	}
 	lt.Must(0, os.WriteFile(filepath.Join(folder, "labels.csv"), []byte(table), 0o600))
-	set := lt.Must(testLoader(ht.Key).Load(t.Context(), folder, ledger.TestPanel(spec.Name), spec))
+	set := lt.Must(testLoader(ht.Key).Load(t.Context(), folder, form.TestPanel(spec.Name), spec))
 	pool := lt.Must(sandbox.NewPool(sandbox.Options{}))
 	defer pool.Close()
 	count := func(s *Set, above float32) []uint64 {
 		b := onnx.NewBuilder()
 		b.Output(b.Op("Greater", []string{b.Input("scan", onnx.DataType_FLOAT, 1, 4, 4), b.Constant(onnx.NewTensor([]float32{above}))}), onnx.DataType_BOOL)
-		m := Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, new(wire.Bins)))}
+		m := Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(spec))), Layout: lt.Must(form.LayoutWith(spec, new(wire.Bins)))}
 		return lt.Must(s.Count(t.Context(), pool, m, 2)).Counts
 	}
 	copied := lt.Must(set.Copy())

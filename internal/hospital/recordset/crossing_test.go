@@ -9,14 +9,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/host/crossingtest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
 func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 	// A copy has no id, and nothing that serves only enrolment or encryption. The kinds stand for labels and strata. The integers cross as their parts.
 	crossingtest.Check(t, func(s *Set) *Set {
-		valid := lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\n2,ill\n"), ledger.TestPanel("first"), ht.Spec("first")))
+		valid := lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\n2,ill\n"), form.TestPanel("first"), ht.Spec("first")))
 		t.Cleanup(valid.Read())
 		s.panel, s.Spec, s.Features, s.Records.Schema, s.Records.Features = valid.panel, valid.Spec, valid.Features, valid.Records.Schema, valid.Records.Features
 		s.tables, s.columns, s.Integers, s.Records.Stored, s.copied = nil, nil, nil, nil, new(lazyCopy)

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
@@ -26,7 +26,7 @@ func largeJPEGs(t *testing.T, l Loader) (*Set, []byte) {
 	lt.Must(rand.NewChaCha8([32]byte{}).Read(picture.Pix))
 	folder := filepath.Dir(ht.WriteFile(t, "labels.csv", "file,y\na.jpg,ill\na.jpg,well\n"))
 	ht.WantError(t, errors.Join(jpeg.Encode(file, picture, nil), os.WriteFile(filepath.Join(folder, "a.jpg"), file.Bytes(), 0o600)), "")
-	return lt.Must(l.Load(t.Context(), folder, ledger.TestPanel(spec.Name), spec)), file.Bytes()
+	return lt.Must(l.Load(t.Context(), folder, form.TestPanel(spec.Name), spec)), file.Bytes()
 }
 
 // F40.
@@ -39,7 +39,7 @@ func TestDamageToAnyFileOfASetIsFoundOnTheNodeAndOnAWorker(t *testing.T) {
 			return set
 		},
 		"a table": func() *Set {
-			return lt.Must(short.Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\n2,ill\n"), ledger.TestPanel("first"), ht.Spec("first")))
+			return lt.Must(short.Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\n2,ill\n"), form.TestPanel("first"), ht.Spec("first")))
 		},
 	} {
 		set := load()

@@ -12,8 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // R91. A page beyond the end of a file gives the same signal as one that the disk cannot read.
@@ -44,7 +44,7 @@ func TestATableThatCannotBeReadStopsTheProcessInPlainWords(t *testing.T) {
 	loader := testLoader(ht.Key)
 	loader.scratch = filepath.Join(t.TempDir(), "data")
 	loader.inMemory.Add(mostTableBytes)
-	set, err := loader.Load(t.Context(), tableOf(t, model.MaxBatch), ledger.TestPanel("sepsis"), spec)
+	set, err := loader.Load(t.Context(), tableOf(t, model.MaxBatch), form.TestPanel("sepsis"), spec)
 	check(err)
 	if len(set.tables) == 0 {
 		t.Fatal("the table is not on disk")

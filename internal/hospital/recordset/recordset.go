@@ -21,6 +21,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -169,7 +170,7 @@ func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err e
 	if err := s.countClasses(key, consortium); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explainThin(err, spec))
 	}
-	s.statement, err = ledger.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.Commitment, Records: size, Subgroups: s.Subgroups})
+	s.statement, err = form.EnrolmentStatement(consortium, panel, spec, &wire.Enrolment{Key: key.Public(), Commitment: s.Commitment, Records: size, Subgroups: s.Subgroups})
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +237,7 @@ func (s *Set) share(values []float32) (err error) {
 // countClasses sets the counts of the enrolment, and the rounded sizes that it states. A subgroup's draw goes by its place
 // among the challenge's, and not by its name, so that enrolling the same patients again shows no more.
 func (s *Set) countClasses(key *identity.Key, consortium []byte) (err error) {
-	layout := ledger.EnrolmentLayout(s.panel, s.Spec)
+	layout := form.EnrolmentLayout(s.panel, s.Spec)
 	s.Subgroups, err = layout.RoundSubgroups(s.kinds, func(subgroup int) uint64 {
 		secret := key.Derive("subgroup rounding", consortium, fmt.Append(nil, subgroup))
 		return binary.BigEndian.Uint64(secret[:])

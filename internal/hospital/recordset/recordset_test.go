@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -20,7 +20,7 @@ import (
 func statedSizes(c *lt.Consortium, hospital, challenge, column string) []uint64 {
 	spec := c.Spec(challenge)
 	spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: column, Values: []string{"child", "adult"}}}, 5
-	set := &Set{panel: ledger.TestPanel(challenge), Spec: spec, kinds: append(make([]int, 17), slices.Repeat([]int{2}, 25)...)}
+	set := &Set{panel: form.TestPanel(challenge), Spec: spec, kinds: append(make([]int, 17), slices.Repeat([]int{2}, 25)...)}
 	if err := set.countClasses(c.Key(hospital), c.Trust.ID); err != nil {
 		panic(err)
 	}
@@ -51,7 +51,7 @@ func TestARenamedSubgroupGivesNoExactCount(t *testing.T) {
 
 func TestOnePatientCannotBeEnrolledTwice(t *testing.T) {
 	path := ht.WriteFile(t, "records.csv", "id,x,y\nJane,1,well\nJohn,2,ill\nJane,3,ill\n")
-	for _, panel := range []string{ledger.TestPanel("sepsis"), ledger.FinalPanel("sepsis"), ledger.TrainingPanel("sepsis")} {
+	for _, panel := range []string{form.TestPanel("sepsis"), form.FinalPanel("sepsis"), form.TrainingPanel("sepsis")} {
 		_, err := testLoader(ht.Key).Load(t.Context(), path, panel, ht.Spec("sepsis"))
 		ht.WantError(t, err, `row 3, column "id": it repeats the id of row 1`)
 		if err != nil && strings.Contains(err.Error(), "Jane") {
@@ -63,9 +63,9 @@ func TestOnePatientCannotBeEnrolledTwice(t *testing.T) {
 func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 	path := ht.WriteFile(t, "records.csv", "y,audit_record,x\nwell,a,1\nill,b,2.0\n")
 	commitment := func(challenge string, key *identity.Key) []byte {
-		return lt.Must(testLoader(key).Load(t.Context(), path, ledger.TestPanel(challenge), ht.Spec(challenge))).Commitment
+		return lt.Must(testLoader(key).Load(t.Context(), path, form.TestPanel(challenge), ht.Spec(challenge))).Commitment
 	}
-	same := lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\n2,ill\n"), ledger.TestPanel("first"), ht.Spec("first"))).Commitment
+	same := lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\n2,ill\n"), form.TestPanel("first"), ht.Spec("first"))).Commitment
 	if !bytes.Equal(commitment("first", ht.Key), same) {
 		t.Error("the same records and key gave another commitment")
 	}
@@ -75,7 +75,7 @@ func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {
 }
 
 func TestBadRowIsNamed(t *testing.T) {
-	_, err := testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), ledger.TestPanel("first"), ht.Spec("first"))
+	_, err := testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n1,well\nhigh,ill\n"), form.TestPanel("first"), ht.Spec("first"))
 	ht.WantError(t, err, "row 2")
 	ht.WantError(t, err, `"x"`)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // Results are what a model made of every enrolled record, withdrawn or not. They are as secret as the records.
@@ -26,7 +26,7 @@ type Results struct {
 // ResultsBytes returns about the most that a model's results on the set take.
 func (s *Set) ResultsBytes() int {
 	const inAPair = 4 // times as many integers
-	return 2*len(s.kinds) + 4*inAPair*s.Records.Len()*ledger.Layout(s.Spec).TotalsInPart()
+	return 2*len(s.kinds) + 4*inAPair*s.Records.Len()*form.Layout(s.Spec).TotalsInPart()
 }
 
 func (r *Results) arrays() []array {
@@ -111,7 +111,7 @@ func (s *Set) CountPredictions(m Subject, predictions *sandbox.Predictions, judg
 }
 
 // Without returns the counts of a report that leaves out the records at some places, which must rise. For private, see [counts.Layout].
-func (s *Set) Without(form *ledger.Form, r *Results, withdrawn []int, private bool) ([]uint64, error) {
+func (s *Set) Without(form *form.Form, r *Results, withdrawn []int, private bool) ([]uint64, error) {
 	layout, err := form.Layout()
 	if err != nil {
 		return nil, err
@@ -123,7 +123,7 @@ func (s *Set) Without(form *ledger.Form, r *Results, withdrawn []int, private bo
 
 // Encrypt returns the ciphertexts and their row proof. counts ends with the noise, if the tally has any.
 // The seed must be fresh and not derived, so that a hospital on an old disk cannot use one twice.
-func (s *Set) Encrypt(form *ledger.Form, counts []uint64, seed [auditlog.SeedSize]byte) ([]byte, error) {
+func (s *Set) Encrypt(form *form.Form, counts []uint64, seed [auditlog.SeedSize]byte) ([]byte, error) {
 	statement, err := form.Statement()
 	if err != nil {
 		return nil, err

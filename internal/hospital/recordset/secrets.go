@@ -5,7 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,7 +32,7 @@ func (s *Set) anchorSeed(key *identity.Key) [32]byte {
 }
 
 // openAnchors returns the openings of the enrolled counts. The ledger does not say under which version they were enrolled, so their ciphertexts decide.
-func (s *Set) openAnchors(form *ledger.Form) []tally.Opening {
+func (s *Set) openAnchors(form *form.Form) []tally.Opening {
 	ciphertexts, openings := tallyprover.EncryptApart(form.Key, s.statement.Context, s.classCounts, s.anchorSeed(s.secrets.withRecords))
 	if bytes.HasPrefix(ciphertexts, form.Enrolment.Anchors) {
 		return openings

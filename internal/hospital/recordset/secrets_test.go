@@ -7,7 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -15,7 +15,7 @@ import (
 // K13.
 func TestAKeyWithoutTheRecordsGivesNeitherNoiseNorEnrolledCounts(t *testing.T) {
 	load := func(rows string) *Set {
-		return lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", rows), ledger.TestPanel("first"), ht.Spec("first")))
+		return lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", rows), form.TestPanel("first"), ht.Spec("first")))
 	}
 	set, restored, guessed := load("x,y\n1,well\n2,ill\n"), load("y,x\nwell,1.0\nill,2.0\n"), load("x,y\n1,well\n3,ill\n")
 	key := tallytest.New(4, 3).Key

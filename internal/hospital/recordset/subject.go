@@ -8,8 +8,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -34,7 +34,7 @@ func (m Subject) Runs() []Subject {
 
 // Admit repeats the members' admission, which the hospital does not take on trust. It does so in a sandbox.
 func Admit(ctx context.Context, pool *sandbox.Pool, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m Subject, err error) {
-	m.Layout, err = ledger.LayoutOf(spec, t)
+	m.Layout, err = form.LayoutOf(spec, t)
 	if err != nil {
 		return Subject{}, err
 	}

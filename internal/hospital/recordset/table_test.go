@@ -16,8 +16,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -40,7 +40,7 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 	}).Spec())
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	path, panel, file := tableOf(t, 2*model.MaxBatch+9), ledger.TestPanel("sepsis"), b.Model().Bytes()
+	path, panel, file := tableOf(t, 2*model.MaxBatch+9), form.TestPanel("sepsis"), b.Model().Bytes()
 	for _, spec := range []*wire.ChallengeSpec{ht.Spec("sepsis"), proved} {
 		loader := testLoader(ht.Key)
 		loader.scratch = filepath.Join(t.TempDir(), "data")
@@ -54,7 +54,7 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 			t.Error("they are not the same records")
 		}
 		bins := binningtest.Fixed(spec.Targets)
-		m := Subject{Sandboxed: lt.Must(model.Admit(file, model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, bins))}
+		m := Subject{Sandboxed: lt.Must(model.Admit(file, model.TaskOf(spec))), Layout: lt.Must(form.LayoutWith(spec, bins))}
 		counters := []func(*Set) ([]uint64, error){func(s *Set) ([]uint64, error) { return lt.Must(s.Count(t.Context(), pool, m, 2)).Counts, nil }}
 		if spec == proved {
 			counters = append(counters, func(s *Set) ([]uint64, error) {
@@ -85,7 +85,7 @@ func TestTheFileThatASandboxGetsHasNoTruths(t *testing.T) {
 	loader := testLoader(ht.Key)
 	loader.scratch = t.TempDir()
 	loader.inMemory.Add(mostTableBytes)
-	set := lt.Must(loader.Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0.25,17\n0.5,80\n"), ledger.TestPanel("stay"), spec))
+	set := lt.Must(loader.Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0.25,17\n0.5,80\n"), form.TestPanel("stay"), spec))
 	want := lt.Must(binary.Append(nil, binary.NativeEndian, []float32{0.25, 0.5}))
 	for _, s := range []*Set{set, lt.Must(lt.Must(set.Copy()).Open())} {
 		if got := lt.Must(os.ReadFile(fmt.Sprint("/proc/self/fd/", s.Features.File().Fd()))); !bytes.Equal(got, want) || s.Integers == nil {
@@ -98,7 +98,7 @@ func TestATableThatCannotBeWrittenIsRefused(t *testing.T) {
 	loader := testLoader(ht.Key)
 	loader.scratch = filepath.Join(ht.WriteFile(t, "file", ""), "data")
 	loader.inMemory.Add(mostTableBytes)
-	_, err := loader.Load(t.Context(), tableOf(t, 10), ledger.TestPanel("sepsis"), ht.Spec("sepsis"))
+	_, err := loader.Load(t.Context(), tableOf(t, 10), form.TestPanel("sepsis"), ht.Spec("sepsis"))
 	ht.WantError(t, err, "make room on that disk")
 }
 

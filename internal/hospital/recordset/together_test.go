@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
@@ -27,7 +27,7 @@ func TestTablesThatAreReadTogetherShareTheMemoryAndEnrolAlike(t *testing.T) {
 	var reading sync.WaitGroup
 	for i := range sets {
 		reading.Go(func() {
-			sets[i] = lt.Must([]Loader{loader, loader.ForEnrolling()}[i%2].Load(t.Context(), path, ledger.TestPanel("sepsis"), spec))
+			sets[i] = lt.Must([]Loader{loader, loader.ForEnrolling()}[i%2].Load(t.Context(), path, form.TestPanel("sepsis"), spec))
 		})
 	}
 	reading.Wait()

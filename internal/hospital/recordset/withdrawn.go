@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // ErrNoIDs means that a set cannot say by itself whether it has a patient.
@@ -115,8 +115,8 @@ func (s *Set) PlacesOf(ids []string) []int {
 // so they must be too few to stand for the hospital's: one in a hundred at most, whatever the terms allow.
 func (s *Set) MostWithdrawn() int {
 	allowed := int(s.Spec.Noise.GetWithdrawals())
-	if s.panel == ledger.TrainingPanel(s.Spec.Name) { // no proof says which records a gradient is of
-		allowed = ledger.MaxWithdrawals
+	if s.panel == form.TrainingPanel(s.Spec.Name) { // no proof says which records a gradient is of
+		allowed = form.MaxWithdrawals
 	}
 	return min(allowed, max(s.Records.Len()/100, 1))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -115,11 +116,11 @@ func (t Turn) setBack(d time.Duration) Turn {
 }
 
 // queueToFetch asks for room for a tally's model, or for the largest if its size is not given.
-func (s *Scheduler) queueToFetch(t Turn, form *ledger.Form) *Permit {
+func (s *Scheduler) queueToFetch(t Turn, f *form.Form) *Permit {
 	units := largestModelUnits
-	submission, _ := ledger.SubmissionOf(form.Tally)
+	submission, _ := form.SubmissionOf(f.Tally)
 	if submission.GetModelBytes() > 0 {
-		units = ModelUnits(int(submission.ModelBytes), form.Spec)
+		units = ModelUnits(int(submission.ModelBytes), f.Spec)
 	}
 	if submission.GetModelBytes() > wire.BulkyModelBytes {
 		return s.bulkyMemory.Queue(t.Due, units, units)
@@ -129,7 +130,7 @@ func (s *Scheduler) queueToFetch(t Turn, form *ledger.Form) *Permit {
 
 // QueueForTier asks for room for a task's model in its tier. Of the tasks that have overrun, those
 // that have done so least often go first, so an endless one keeps no other from its turn.
-func (s *Scheduler) QueueForTier(l Tier, t Turn, form *ledger.Form, overruns int) Room {
+func (s *Scheduler) QueueForTier(l Tier, t Turn, form *form.Form, overruns int) Room {
 	switch l {
 	case Long:
 		return s.longTier.Queue(t.Due, 1, 1)
@@ -154,7 +155,7 @@ func ModelUnits(size int, spec *wire.ChallengeSpec) int {
 		least = bulkyModelUnits
 	}
 	// An amendment can admit a model that is larger than this copy of the terms allows.
-	return min(max(least, CeilDiv(size*largestModelUnits, int(min(spec.MaxModelBytes, ledger.LargeRunBytes)))), largestModelUnits)
+	return min(max(least, CeilDiv(size*largestModelUnits, int(min(spec.MaxModelBytes, form.LargeRunBytes)))), largestModelUnits)
 }
 
 // QueueToAdmit asks for room to parse a model, which takes several times the size of its file.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -199,7 +199,7 @@ func TestASmallModelWaitsForNoBulkyOnesRoom(t *testing.T) {
 	spec.MaxModelBytes = 16 << 20
 	hasRoom := func(size uint32) bool {
 		tally := &wire.Tally{Submission: &wire.Signed{Payload: wire.Encode(&wire.Submission{ModelBytes: size})}}
-		return s.queueToFetch(Turn{}, &ledger.Form{Spec: spec, Tally: tally}).IsAdmitted()
+		return s.queueToFetch(Turn{}, &form.Form{Spec: spec, Tally: tally}).IsAdmitted()
 	}
 	for i := range 6 {
 		if hasRoom(9<<20) != (i < 3) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -111,14 +112,14 @@ func Listings(challenges []Challenge) (_ []Listing, err error) {
 			if err != nil {
 				return nil, fmt.Errorf("approved_teams in %s: %w", c.Name, err)
 			}
-			tests = append(tests, Listing{Challenge: c.Name, Panel: ledger.TestPanel(c.Name), Path: c.Records, Policy: approval, Limits: c.Limits, WithoutFinal: c.FinalRecords == "",
+			tests = append(tests, Listing{Challenge: c.Name, Panel: form.TestPanel(c.Name), Path: c.Records, Policy: approval, Limits: c.Limits, WithoutFinal: c.FinalRecords == "",
 				NeedsApproval: c.RequireApproval, LiftsApproval: c.liftsApproval, Retired: c.retired, Revived: c.revived})
 		}
 		if c.FinalRecords != "" {
-			tests = append(tests, Listing{Challenge: c.Name, Panel: ledger.FinalPanel(c.Name), Path: c.FinalRecords, Limits: c.Limits,
+			tests = append(tests, Listing{Challenge: c.Name, Panel: form.FinalPanel(c.Name), Path: c.FinalRecords, Limits: c.Limits,
 				NeedsApproval: c.RequireApproval, Retired: c.retired, Revived: c.revived})
 		}
-		l := Listing{Challenge: c.Name, Panel: ledger.TrainingPanel(c.Name), Path: c.Training.Records, Delta: c.Training.Delta, Limits: c.Limits, Retired: c.retired, Revived: c.revived}
+		l := Listing{Challenge: c.Name, Panel: form.TrainingPanel(c.Name), Path: c.Training.Records, Delta: c.Training.Delta, Limits: c.Limits, Retired: c.retired, Revived: c.revived}
 		l.Policy, err = c.Training.Policy()
 		if err != nil {
 			return nil, fmt.Errorf("training in %s: %w", c.Name, err)
@@ -131,7 +132,7 @@ func Listings(challenges []Challenge) (_ []Listing, err error) {
 }
 
 // IsScored reports whether these are records that models are scored on, and not a training set.
-func (l Listing) IsScored() bool { return l.Panel != ledger.TrainingPanel(l.Challenge) }
+func (l Listing) IsScored() bool { return l.Panel != form.TrainingPanel(l.Challenge) }
 
 // Allow says why the limits keep these records out of all work on a challenge with these terms, even if they are enrolled.
 func (l Listing) Allow(spec *wire.ChallengeSpec) error {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,7 +22,7 @@ const pixelsFolder = "first-pixels"
 
 // MayBeOfVersion1Images reports whether version 1 could have admitted these terms, for large images.
 func MayBeOfVersion1Images(spec *wire.ChallengeSpec) bool {
-	return ledger.HasLargeRecords(spec) && !ledger.HasBundles(spec) && !spec.LongPages
+	return form.HasLargeRecords(spec) && !form.HasBundles(spec) && !spec.LongPages
 }
 
 // KeepsFirstPixels reports whether the hospital's large JPEG images on a panel must keep the pixels that version 1 gave them.
@@ -103,7 +105,7 @@ func mayHaveServedVersion1(panel string, read func(*wire.Query) (*ledger.View, e
 		if err != nil || t.Figures > 1 { // then every later one began after version 1 too
 			return false, err
 		}
-		if t.Panel == panel && (t.ReportFormat <= 1 || ledger.IsFirstScore(t)) {
+		if t.Panel == panel && (t.ReportFormat <= 1 || state.IsFirstScore(t)) {
 			return true, nil
 		}
 	}
@@ -114,8 +116,8 @@ func mayHaveServedVersion1(panel string, read func(*wire.Query) (*ledger.View, e
 func (s *Site) scoresWithFirstFigures(ctx context.Context, panel string) (numbers []uint64, _ error) {
 	ctx, cancel := s.Limit(ctx, 3)
 	defer cancel()
-	name, read := ledger.ChallengeOf(panel), s.Client.Leaderboard
-	if panel == ledger.FinalPanel(name) {
+	name, read := form.ChallengeOf(panel), s.Client.Leaderboard
+	if panel == form.FinalPanel(name) {
 		read = s.Client.FinalBoard
 	}
 	board, err := read(ctx, name)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -18,10 +19,10 @@ func ledgerSays(c *lt.Consortium, panel string, published ...uint64) bool {
 
 // F324.
 func TestNoScoreAfterTheSwitchChangesWhichPixelsTheLedgerGives(t *testing.T) {
-	c, panel, first := lt.Stored(1, "saved"), ledger.TestPanel("sepsis"), uint64(1)
+	c, panel, first := lt.Stored(1, "saved"), form.TestPanel("sepsis"), uint64(1)
 	before := ledgerSays(c, panel)
 	later := c.Migrate().Save("ada", "sepsis", "later")
-	if !before || !ledgerSays(c, panel) || ledgerSays(c, ledger.FinalPanel("sepsis")) {
+	if !before || !ledgerSays(c, panel) || ledgerSays(c, form.FinalPanel("sepsis")) {
 		t.Error("a pending submission of version 1 must count for its own panel, and for no other")
 	}
 	c.Collect(first)
@@ -53,7 +54,7 @@ func TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade(t *testing.
 	if bugtest.StillOpen(t, "F380") {
 		return
 	}
-	c, panel := lt.Stored(1, "saved"), ledger.TestPanel("sepsis")
+	c, panel := lt.Stored(1, "saved"), form.TestPanel("sepsis")
 	atTheUpgrade := ledgerSays(c, panel)
 	c.Migrate().Pass(lt.SetAsideMotion(c.Tally(1).Id, wire.Grounds_GROUNDS_REQUESTED))
 	if ledgerSays(c, panel) != atTheUpgrade {

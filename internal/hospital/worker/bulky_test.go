@@ -11,8 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,8 +29,8 @@ func TestRunsThatComputeLargeConstantsGoOneAtATime(t *testing.T) {
 			b.Op("ConstantOfShape", []string{b.Constant(onnx.NewTensor([]int64{4 << 20}, 1))})
 		}
 		b.Output(b.Op("Neg", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-		m := recordset.Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(set.Spec))), Layout: lt.Must(ledger.LayoutWith(set.Spec, binningtest.Fixed(set.Spec.Targets)))}
-		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: set.Spec, Tally: new(wire.Tally)}}
+		m := recordset.Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(set.Spec))), Layout: lt.Must(form.LayoutWith(set.Spec, binningtest.Fixed(set.Spec.Targets)))}
+		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: form.Form{Spec: set.Spec, Tally: new(wire.Tally)}}
 		if _, err := k.count(t.Context(), m); k.tier != want || errors.Is(err, schedule.ErrChangedTier) != (want == schedule.Long) {
 			t.Errorf("with %d constants, the run is in tier %d, and gave %v", constants, k.tier, err)
 		}

@@ -3,14 +3,14 @@ package worker
 import (
 	"context"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // An EarlyCoordinator is the [Coordinator] of a task whose submission is not saved yet.
 type EarlyCoordinator interface {
 	Coordinator
 	// AwaitSaved returns what takes its place, and that of its form, once the ledger asks for the report on the same terms.
-	AwaitSaved(ctx context.Context) (Coordinator, ledger.Form, error)
+	AwaitSaved(ctx context.Context) (Coordinator, form.Form, error)
 }
 
 // awaitSaved returns once the task has the coordinator and the form of a report that is owed.

@@ -13,8 +13,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -30,8 +30,8 @@ func TestAForestThatCannotBeWalkedQueuesAgainAtItsFullCost(t *testing.T) {
 		stump := onnx.Tree{{Threshold: float32(threshold), Left: 1, Right: 2}, {Weights: []float32{0}}, {Weights: []float32{0.01}}}
 		_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, 1), slices.Repeat([]onnx.Tree{stump}, 100), 2, "NONE")
 		b.Output(scores, onnx.DataType_FLOAT, 2)
-		m := recordset.Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(set.Spec))), Layout: lt.Must(ledger.LayoutWith(set.Spec, binningtest.Fixed(set.Spec.Targets)))}
-		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: set.Spec, Tally: new(wire.Tally)}}
+		m := recordset.Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(set.Spec))), Layout: lt.Must(form.LayoutWith(set.Spec, binningtest.Fixed(set.Spec.Targets)))}
+		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: form.Form{Spec: set.Spec, Tally: new(wire.Tally)}}
 		attempt := func() (err error) {
 			// On a full machine a child may starve, and the task then starts it again at once.
 			for err = sandbox.ErrStarved; errors.Is(err, sandbox.ErrStarved); {

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -77,15 +77,15 @@ func (t *task) computeProved(ctx context.Context) (*Draft, error) {
 }
 
 // proveFor makes a report whose proof of inference has a form's strides.
-func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err error) {
-	falsifyEvery, isSampled := 0, ledger.IsSampled(form.Tally.Sampling)
+func (t *task) proveFor(ctx context.Context, f *form.Form) (_ *Draft, err error) {
+	falsifyEvery, isSampled := 0, form.IsSampled(f.Tally.Sampling)
 	if falsify := t.worker.hooks.Falsify; falsify != nil {
 		falsifyEvery, err = falsify(t.form.Tally, isSampled)
 	}
 	if err != nil {
 		return nil, err
 	}
-	work, err := t.proof.Work(ctx, form)
+	work, err := t.proof.Work(ctx, f)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 	)
 	cores, commit := proofCores{task: t, pauser: t.proof}, step{"commit_results", work.Commit, work.Evaluation, true}
 	err = cores.run(ctx, commit, func(ctx context.Context, cores int) (err error) {
-		digest, draft.Results, err = t.proof.Commit(ctx, form, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
+		digest, draft.Results, err = t.proof.Commit(ctx, f, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
 		return err
 	})
 	cores.release()
@@ -132,7 +132,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	if err := t.proof.Begin(ctx, form, sample, seedApart); err != nil {
+	if err := t.proof.Begin(ctx, f, sample, seedApart); err != nil {
 		return nil, err
 	}
 	draft.Inference, err = t.runStages(ctx, work)
@@ -176,7 +176,7 @@ func (t *task) expectedProof() time.Duration {
 	if tally.Proof == nil {
 		return 0
 	}
-	records := ledger.ProvedRecords(t.form.Spec, tally.Sampling, uint64(t.set.Records.Len()))
+	records := form.ProvedRecords(t.form.Spec, tally.Sampling, uint64(t.set.Records.Len()))
 	return time.Duration(tally.Proof.Cost) * time.Duration(records) / 2 // a proof takes under half of its cost
 }
 

@@ -8,13 +8,13 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // A Job is one report for a worker to make. Its coordinator may be an [EarlyCoordinator].
 type Job struct {
 	Coordinator Coordinator
-	Form        ledger.Form
+	Form        form.Form
 	Set         *recordset.Set
 	Turn        schedule.Turn
 	Place       Place // may be nil

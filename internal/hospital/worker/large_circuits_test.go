@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -70,7 +71,7 @@ func (h *provingHospital) change(apply func()) {
 func (h *provingHospital) prove(team string, teamTasks int, takes time.Duration) time.Duration {
 	began := time.Now()
 	tally := &wire.Tally{Team: team, Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: began.UnixMilli()}}
-	k := &task{worker: h.Worker, coordinator: &h.ledger, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, float64(teamTasks)), tier: schedule.Long, proofWork: takes * h.cores}
+	k := &task{worker: h.Worker, coordinator: &h.ledger, form: form.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, float64(teamTasks)), tier: schedule.Long, proofWork: takes * h.cores}
 	h.change(func() { h.owed, h.grace = append(h.owed, tally), max(h.grace, 2*k.proofWork) })
 	room := k.queue()
 	defer room.Release()
@@ -245,7 +246,7 @@ func TestProofsThatKeepFailingHoldUpNoOtherForLong(t *testing.T) {
 			var failing sync.WaitGroup
 			for range 3 {
 				tally := &wire.Tally{Team: "ada", Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: time.Now().UnixMilli()}}
-				k := &task{worker: h.Worker, coordinator: &h.ledger, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, 0), tier: schedule.Long, proofWork: takes * h.cores}
+				k := &task{worker: h.Worker, coordinator: &h.ledger, form: form.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, 0), tier: schedule.Long, proofWork: takes * h.cores}
 				if restarted {
 					h.ledger.duty.Store(&wire.Duty{Overruns: []uint64{tally.Number}})
 					k.resumeClaim()

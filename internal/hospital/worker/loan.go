@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // A Loan is the node's part in a job that another machine computes. The node still draws the noise and encrypts, so no other
@@ -68,7 +68,7 @@ func (l *Loan) Deliver(ctx context.Context, draft *Draft) error {
 type Lender interface {
 	Coordinator
 	// Seed is [Loan.Seed]. It also returns the form of the report.
-	Seed(ctx context.Context) (ledger.Form, [32]byte, error)
+	Seed(ctx context.Context) (form.Form, [32]byte, error)
 	// HandBack ends the job here.
 	HandBack(*Draft) error
 }

@@ -13,7 +13,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,7 +27,7 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 			var busy atomic.Int64 // workers of long proofs
 			prove := func(estimate time.Duration, block func()) (cores int) {
 				tally := &wire.Tally{Proof: new(wire.ProofDue)}
-				k := &task{coordinator: new(fakeCoordinator), worker: h, form: ledger.Form{Tally: tally, Spec: ht.Spec("first")}, turn: schedule.Turn{Due: time.Now()}}
+				k := &task{coordinator: new(fakeCoordinator), worker: h, form: form.Form{Tally: tally, Spec: ht.Spec("first")}, turn: schedule.Turn{Due: time.Now()}}
 				k.moveTo(k.tierForProof(estimate))
 				room := k.queue()
 				defer room.Release()
@@ -78,7 +78,7 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 
 func TestALargeCircuitIsLongEvenOnFewRecordsAndManyCores(t *testing.T) {
 	for cost, want := range map[time.Duration]schedule.Tier{300 * time.Microsecond: schedule.Ordinary, 22 * ms: schedule.Long} {
-		k := &task{coordinator: new(fakeCoordinator), worker: &Worker{scheduler: schedule.New(64)}, form: ledger.Form{Tally: &wire.Tally{Proof: &wire.ProofDue{Cost: uint32(cost)}}}}
+		k := &task{coordinator: new(fakeCoordinator), worker: &Worker{scheduler: schedule.New(64)}, form: form.Form{Tally: &wire.Tally{Proof: &wire.ProofDue{Cost: uint32(cost)}}}}
 		if got := k.tierForProof(20 * cost); got != want {
 			t.Errorf("at %v for each record, it is in tier %d", cost, got)
 		}

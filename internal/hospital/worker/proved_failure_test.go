@@ -16,8 +16,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,7 +29,7 @@ func provedTask(t *testing.T) func(ctx context.Context, queue time.Duration, idl
 		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
 		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
 	}).Spec())
-	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n"), ledger.TestPanel(spec.Name), spec))
+	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n"), form.TestPanel(spec.Name), spec))
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
 	due := lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))).Due()
@@ -37,7 +37,7 @@ func provedTask(t *testing.T) func(ctx context.Context, queue time.Duration, idl
 	return func(ctx context.Context, queue time.Duration, idle func() time.Duration, fails func() error) *task {
 		failing := Hooks{Falsify: func(*wire.Tally, bool) (int, error) { return 0, fails() }}
 		h := &Worker{hooks: failing, log: slog.New(slog.DiscardHandler), scheduler: schedule.New(1)}
-		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: spec, Tally: &wire.Tally{Proof: due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Enrolment: new(wire.Enrolment)}}
+		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: form.Form{Spec: spec, Tally: &wire.Tally{Proof: due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Enrolment: new(wire.Enrolment)}}
 		k.persist(ctx, k.queue(), func(ctx context.Context, modelMemory schedule.Room) error {
 			defer modelMemory.Release()
 			time.Sleep(queue)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 var (
@@ -133,10 +134,10 @@ func (t *task) tierFor(work time.Duration) schedule.Tier {
 }
 
 // isLarge reports whether a task belongs in the large tier, which is known before its model is fetched.
-// It is [ledger.IsLargeRun], but for a copy of the terms that may be older than an amendment.
+// It is [form.IsLargeRun], but for a copy of the terms that may be older than an amendment.
 func (t *task) isLarge() bool {
-	submission, _ := ledger.SubmissionOf(t.form.Tally)
-	return ledger.HasLargeRecords(t.form.Spec) || submission.GetModelBytes() > ledger.LargeRunBytes
+	submission, _ := form.SubmissionOf(t.form.Tally)
+	return form.HasLargeRecords(t.form.Spec) || submission.GetModelBytes() > form.LargeRunBytes
 }
 
 // count runs a model in the sandbox, within a time slot, and returns the counts of its report.

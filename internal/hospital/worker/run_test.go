@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -54,7 +54,7 @@ func TestNoModelIsTriedForEver(t *testing.T) {
 // The ledger holds a score for good once K hospitals blame its model, so none may do so for a fault of its own.
 func TestOnlyAFailureInTheSandboxBlamesTheModel(t *testing.T) {
 	newTask := func() *task {
-		return &task{coordinator: new(fakeCoordinator), worker: new(Worker), form: ledger.Form{Tally: new(wire.Tally), Spec: new(wire.ChallengeSpec)}}
+		return &task{coordinator: new(fakeCoordinator), worker: new(Worker), form: form.Form{Tally: new(wire.Tally), Spec: new(wire.ChallengeSpec)}}
 	}
 	refused, failed, overran := newTask(), newTask(), newTask()
 	for range 3 {

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,7 +20,7 @@ import (
 type task struct {
 	worker      *Worker
 	coordinator Coordinator
-	form        ledger.Form
+	form        form.Form
 	set         *recordset.Set
 	place       Place    // or nil
 	seed        [32]byte // of the ciphertexts' randomness

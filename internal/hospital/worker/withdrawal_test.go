@@ -20,8 +20,8 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -33,7 +33,7 @@ type withdrawing struct {
 	fetches   int
 	withdrawn []int
 	reports   []*Report
-	form      *ledger.Form
+	form      *form.Form
 	stopped   error // why the first report goes no further
 }
 
@@ -83,20 +83,20 @@ func TestALineThatStaysDownIsNotBlamedOnTheModel(t *testing.T) {
 func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 	spec, b := riskOfX()
 	entry, key := lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))), tallytest.New(4, 3).Key
-	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n0.5,ill\n"), ledger.TestPanel(spec.Name), spec))
+	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n0.5,ill\n"), form.TestPanel(spec.Name), spec))
 	enrol := lt.Must(set.Enrolment(key, 0, 3))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records}
-	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
+	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
-	features := lt.Must(inference.ParseEnrolment(ledger.Schema(spec), 3, enrol.FeatureCommitments))
+	features := lt.Must(inference.ParseEnrolment(form.Schema(spec), 3, enrol.FeatureCommitments))
 	w := lt.Must(New(t.Context(), new(settings.Config), slog.New(slog.NewTextHandler(t.Output(), nil)), Hooks{}))
 	defer w.Close()
 
 	var lastSeed []byte
 	for due, file := range map[*wire.ProofDue][]byte{entry.Due(): entry.File, nil: b.Model().Bytes()} {
 		submission := &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(file), Bins: entry.Bins})}
-		form := ledger.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}
+		form := form.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}
 		form.Tally = &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
 		c := &withdrawing{file: file, form: &form, stopped: stopped}
 		k := w.newTask(Job{Coordinator: c, Form: form, Set: set})

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -44,7 +44,7 @@ type Worker struct {
 type Hooks struct {
 	Cost    func(*model.Model)
 	Falsify Falsifier
-	Noise   func(form *ledger.Form, noise []uint64)
+	Noise   func(form *form.Form, noise []uint64)
 	Pace    func(slot time.Duration) (length, delay time.Duration)
 	// OutboxBytes, unless it is 0, replaces the bound on reports that the ledger has yet to count.
 	OutboxBytes int

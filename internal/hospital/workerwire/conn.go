@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 const (
@@ -88,17 +88,17 @@ func (m *Message) Err() error {
 }
 
 // FormOf returns a submission's form as it is sent.
-func FormOf(f *ledger.Form) *Form {
+func FormOf(f *form.Form) *Form {
 	return &Form{Consortium: f.Consortium, Tally: f.Tally, Spec: f.Spec, Enrolment: f.Enrolment, Key: f.Key.Bytes()}
 }
 
 // Parse undoes [FormOf]. The form can make a report, and cannot check one.
-func (f *Form) Parse() (ledger.Form, error) {
+func (f *Form) Parse() (form.Form, error) {
 	if f.GetTally() == nil || f.Spec == nil || f.Enrolment == nil {
-		return ledger.Form{}, errors.New("the form is not whole")
+		return form.Form{}, errors.New("the form is not whole")
 	}
 	key, err := parseKey(f.Key)
-	return ledger.Form{Consortium: f.Consortium, Tally: f.Tally, Spec: f.Spec, Enrolment: f.Enrolment, Key: key}, err
+	return form.Form{Consortium: f.Consortium, Tally: f.Tally, Spec: f.Spec, Enrolment: f.Enrolment, Key: key}, err
 }
 
 // keys has those that were parsed last, since each makes a table of 200 kB when it first encrypts.

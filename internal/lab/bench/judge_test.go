@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -211,7 +212,7 @@ func TestOnlyAnArrivalThatShouldBeScoredHasAnEndlessWait(t *testing.T) {
 func TestASubmissionThatWasSetAsideHasAnEndlessWait(t *testing.T) {
 	s := newScene(t)
 	a := s.attempts[0]
-	a.score, a.final.Score, a.checked, a.trouble = nil, nil, 0, ledger.WasSetAside(1, wire.Grounds_GROUNDS_OVERRUN)
+	a.score, a.final.Score, a.checked, a.trouble = nil, nil, 0, state.WasSetAside(1, wire.Grounds_GROUNDS_OVERRUN)
 	delete(s.shown.versions, a.submission)
 	line, err := json.Marshal(s.report())
 	for _, want := range []string{`"pending":1`, `"lost":0`, `"wait_max_s":null`} {

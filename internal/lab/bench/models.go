@@ -14,8 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -43,7 +43,7 @@ func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error
 		files[i] = modelFile{path: filepath.Join(folder, fmt.Sprintf("%d.model", i)), bytes: uint32(len(data))}
 		if a.Expect != workload.RefusedMalformed {
 			c := plan.Challenges[a.Challenge]
-			widest := model.Task{Shape: []int{c.Features}, Heads: model.Classifier(c.Classes), MaxBytes: ledger.UsualModelBytes, MaxCost: math.MaxInt64}
+			widest := model.Task{Shape: []int{c.Features}, Heads: model.Classifier(c.Classes), MaxBytes: form.UsualModelBytes, MaxCost: math.MaxInt64}
 			admitted, err := model.Admit(data, widest)
 			if err != nil {
 				return fmt.Errorf("no challenge could admit this workload's %s models: %w", a.Model.Kind, err)

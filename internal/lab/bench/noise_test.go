@@ -7,8 +7,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -30,7 +30,7 @@ func TestAScoreWithNoiseIsComparedExactly(t *testing.T) {
 		"a second draw":           func(_ *score.Score, keys map[int]*identity.Key) { keys[3] = identity.NewKey() },
 		"the matrix in its place": func(s *score.Score, _ map[int]*identity.Key) { s.Signed.Histogram = nil },
 	} {
-		s := ledgertest.Must(score.Of(spec, panel, ledgertest.Must(ledger.RowOf(tally))))
+		s := ledgertest.Must(score.Of(spec, panel, ledgertest.Must(state.RowOf(tally))))
 		keys, answers := map[int]*identity.Key{}, make([]clear.Result, 1)
 		var bySet [][]uint64
 		for seat := range uint32(5) {

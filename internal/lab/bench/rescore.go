@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -74,8 +74,8 @@ func rankedApart(scores []*score.Score, hospitals int) (apart int) {
 func (h *history) shownOf(a *attempt) []*score.Score {
 	shown := slices.Clone(h.shown.versions[a.submission])
 	id, _ := hex.DecodeString(a.submission) // the driver encoded it
-	for range ledger.MaxRescores {
-		id = ledger.RescoreID(id)
+	for range state.MaxRescores {
+		id = state.RescoreID(id)
 		shown = append(shown, h.shown.versions[hex.EncodeToString(id)]...)
 	}
 	return shown

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/consensus/consensustest"
@@ -174,7 +175,7 @@ func pretendScores(l *lt.Consortium, first, count int) {
 		}
 		counts := make([]uint64, terms.Decrypted)
 		counts[0] = uint64(number)
-		decryptions.Decryptions = append(decryptions.Decryptions, &wire.Decryption{Tally: uint64(number), Counts: counts, ShareSet: wire.Hash(fmt.Append(nil, number)), Sharing: ledger.Sharing(terms.Key)})
+		decryptions.Decryptions = append(decryptions.Decryptions, &wire.Decryption{Tally: uint64(number), Counts: counts, ShareSet: wire.Hash(fmt.Append(nil, number)), Sharing: form.Sharing(terms.Key)})
 	}
 	accept(append(invitations, l.Vouches(l.Quorum(), offers)...)...)
 	accept(l.Vouches(l.Quorum(), reports)...)
@@ -195,7 +196,7 @@ func storePretendBlobs(l *lt.Consortium, dir string, first, last uint64) {
 			}
 			evidence = append(evidence, packs.Item{Pack: packs.Hash(t.Id), Data: report})
 		}
-		sum := lt.Must(key.Sum(ledger.SumContext(l.Trust.ID, t), reports))
+		sum := lt.Must(key.Sum(form.SumContext(l.Trust.ID, t), reports))
 		set := &wire.ShareSet{Sum: sum.Bytes()}
 		for _, member := range l.Everyone()[:key.Threshold()] {
 			set.Shares = append(set.Shares, l.Share(number, member, sum))

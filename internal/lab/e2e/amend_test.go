@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -77,7 +77,7 @@ func TestAHospitalApprovesTeamsAndSeesItsOwnResults(t *testing.T) {
 		c.await(func() error {
 			view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
 			ok(t, err)
-			consent, _ := view.Consent(ledger.TestPanel("sepsis"), strict.Name)
+			consent, _ := view.Consent(form.TestPanel("sepsis"), strict.Name)
 			return atLeast(int(revision), int(consent.GetRevision()), "policies were posted")
 		})
 	}

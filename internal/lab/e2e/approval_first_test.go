@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -157,7 +157,7 @@ func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
 	ok(t, errors.Join(err, os.Remove(path), pipe.Close()))
 	<-ended
-	if consent, err := view.Consent(ledger.TestPanel("sepsis"), strict.Name); !consent.GetPolicy().GetRequiresApproval() {
+	if consent, err := view.Consent(form.TestPanel("sepsis"), strict.Name); !consent.GetPolicy().GetRequiresApproval() {
 		t.Errorf("during the survey the ledger had %v: %v", consent, err)
 	}
 }

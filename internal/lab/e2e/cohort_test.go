@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -48,7 +49,7 @@ func TestANearCopyCannotExposeADroppedHospital(t *testing.T) {
 		if reflect.DeepEqual(difference, m.histogram(dropped)) {
 			t.Fatalf("subtraction gives the results of hospital %d", dropped)
 		}
-		if !slices.Contains(out, dropped) || len(out) < ledger.MinHospitals || !reflect.DeepEqual(difference, m.histogram(out...)) {
+		if !slices.Contains(out, dropped) || len(out) < form.MinHospitals || !reflect.DeepEqual(difference, m.histogram(out...)) {
 			t.Fatalf("without hospital %d, subtraction gives %v, which should be the sum over at least K: %v", dropped, difference, out)
 		}
 		c.restart(c.Hospitals[dropped])
@@ -66,7 +67,7 @@ func TestANearCopyCannotExposeADroppedHospital(t *testing.T) {
 		alike[history] = append(alike[history], h)
 	}
 	for _, group := range alike {
-		if len(group) < ledger.MinHospitals {
+		if len(group) < form.MinHospitals {
 			t.Errorf("the three sums set hospitals %v apart", group)
 		}
 	}
@@ -175,7 +176,7 @@ func (c *cluster) presence(k *task, hospital int) (_ *wire.Hospital, absent bool
 	ok(c.t, err)
 	challenge, err := view.Challenge(k.file.Name)
 	ok(c.t, err)
-	duty := ledger.DutyOn(record, ledger.TestPanel(k.file.Name))
+	duty := ledger.DutyOn(record, form.TestPanel(k.file.Name))
 	return record, ledger.Absent(record, duty, challenge.Spec, identity.Faulty(len(c.Members)))
 }
 

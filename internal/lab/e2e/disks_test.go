@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -211,7 +211,7 @@ func (c *cluster) enrolmentOf(k *task, hospital *local.Node) *wire.Enrolment {
 	c.t.Helper()
 	v, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: hospital.Name}})
 	ok(c.t, err)
-	enrolment, err := v.Enrolment(ledger.TestPanel(k.file.Name), hospital.Name)
+	enrolment, err := v.Enrolment(form.TestPanel(k.file.Name), hospital.Name)
 	ok(c.t, err)
 	return enrolment
 }

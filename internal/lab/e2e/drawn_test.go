@@ -29,9 +29,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/draw"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -198,7 +198,7 @@ func (c *drawnChallenge) entry(models []int) *drawnEntry {
 		both := lt.Must(prepare.ConvertPair(c.spec, c.modelFile(models[0]), c.modelFile(models[1])))
 		e.Entry = lt.Must(prepare.Pair(c.spec, both, [2]*wire.Bins{lt.Must(both[0].Complete(binning.Waived())), lt.Must(both[1].Complete(binning.Waived()))}))
 	}
-	e.layout = lt.Must(ledger.LayoutWith(c.spec, e.Bins))
+	e.layout = lt.Must(form.LayoutWith(c.spec, e.Bins))
 	return e
 }
 
@@ -219,7 +219,7 @@ func (r *drawnRun) send(ctx context.Context, teams *client.Client, team *identit
 // check wants exactly the counts in the clear and their noise, for some number of the withdrawals that were under way.
 func (r *drawnRun) check(e *drawnEntry, s *score.Score) error {
 	got := shownIn(s)
-	if len(s.Hospitals) < ledger.MinHospitals || s.InferenceProved != (e.spec.Inference != wire.Inference_INFERENCE_OFF) || s.Privacy.HasNoise() != (e.spec.Noise != nil) {
+	if len(s.Hospitals) < form.MinHospitals || s.InferenceProved != (e.spec.Inference != wire.Inference_INFERENCE_OFF) || s.Privacy.HasNoise() != (e.spec.Noise != nil) {
 		return fmt.Errorf("tally %d covers %v, is %s, and is proved: %t", s.Tally, s.Hospitals, s.Privacy.Kind, s.InferenceProved)
 	}
 	var wanted [][]int64

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -127,7 +127,7 @@ func TestAHospitalThatIsAwayStillRequiresItsApproval(t *testing.T) {
 	c.await(func() error {
 		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
 		ok(t, err)
-		consent, _ := view.Consent(ledger.TestPanel("sepsis"), strict.Name)
+		consent, _ := view.Consent(form.TestPanel("sepsis"), strict.Name)
 		return atLeast(1, int(consent.GetRevision()), "policies were posted")
 	})
 

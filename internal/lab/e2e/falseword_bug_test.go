@@ -25,6 +25,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -108,7 +110,7 @@ func TestAChoiceForTheFinalThatIsConfirmedIsOnTheLedger(t *testing.T) {
 		ok(t, err)
 		now, err := c.view(record).Team(team.Key.Public())
 		ok(t, err)
-		if chosen := ledger.EntrantOf(now, "sepsis").GetChosen(); chosen != first.tally && strings.Contains(said, "sends submission") {
+		if chosen := state.EntrantOf(now, "sepsis").GetChosen(); chosen != first.tally && strings.Contains(said, "sends submission") {
 			lost++
 			if lost == 1 {
 				t.Errorf("the command said %q, and the ledger has submission %d", said, chosen)
@@ -208,7 +210,7 @@ func TestRecordsThatAreSaidToBeEnrolledAreEnrolled(t *testing.T) {
 		liar.frozen.Store(false)
 		record, err := liar.honest.Read(c.ctx, request)
 		ok(t, err)
-		enrolment, err := c.view(record).Enrolment(ledger.TestPanel("sepsis"), n.Name)
+		enrolment, err := c.view(record).Enrolment(form.TestPanel("sepsis"), n.Name)
 		ok(t, err)
 		if enrolment.Records != uint64(right.Len()) {
 			lost++
@@ -330,7 +332,7 @@ func TestOneMemberCannotHoldASnapshotUp(t *testing.T) {
 	}
 	inviting.Wait()
 	// A part of a snapshot is 1 MiB, so it takes a sample to make several.
-	bulky, sample := proto.CloneOf(c.Challenges[0]), make([]byte, ledger.MaxSampleBytes)
+	bulky, sample := proto.CloneOf(c.Challenges[0]), make([]byte, form.MaxSampleBytes)
 	bulky.Name, bulky.Sample = "bulky", ledger.SampleOf("sample.csv", sample)
 	c.Challenges = append(c.Challenges, bulky)
 	ok(t, os.MkdirAll(filepath.Join(c.Dir, "challenges"), 0o700))

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -49,7 +49,7 @@ func TestWithExactCountsEachFigureIsTheOneInTheClear(t *testing.T) {
 			{ label = "edema", classes = ["0", "1"] },
 		]`)
 	file.Noise = challenge.NoNoise()
-	c := start(t, setup{hospitals: ledger.MinHospitals, challenges: []local.Challenge{{File: file, Records: func(h int, folder string) (string, error) {
+	c := start(t, setup{hospitals: form.MinHospitals, challenges: []local.Challenge{{File: file, Records: func(h int, folder string) (string, error) {
 		return "exact.csv", os.WriteFile(filepath.Join(folder, "exact.csv"), csvOf("exact", h), 0o600)
 	}}}})
 	var everyone []patient

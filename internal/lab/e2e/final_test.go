@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -79,7 +80,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 		submission
 		linear int
 	}{{first[0], 1}, {second[1], 4}} {
-		finalists[i] = submission{blind.linear(sent.linear), ledger.FinalistID(sent.id), final.Tallies[slices.Index(final.Teams, c.Teams[i].Name)]}
+		finalists[i] = submission{blind.linear(sent.linear), state.FinalistID(sent.id), final.Tallies[slices.Index(final.Teams, c.Teams[i].Name)]}
 		c.held(finalists[i], "4 of 6 hospitals")
 	}
 	c.expect("has no scores yet", "leaderboard", "--final", "--challenge", "sepsis")

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -150,7 +151,7 @@ func (e *entrant) rush(c *cluster, random *rand.Rand, k *task, first int) {
 			defer e.mu.Unlock()
 			if err != nil {
 				c.expectClosed(err, answered, k)
-				e.refused = append(e.refused, ledger.SubmissionID(c.Trust.ID, e.Key.Public(), &wire.Submission{Challenge: k.file.Name, Model: wire.Hash(m.file)}))
+				e.refused = append(e.refused, state.SubmissionID(c.Trust.ID, e.Key.Public(), &wire.Submission{Challenge: k.file.Name, Model: wire.Hash(m.file)}))
 				return
 			}
 			e.saved[status.Tally] = (entry{status, linear, m})
@@ -202,7 +203,7 @@ func (e *entrant) check(c *cluster, final *client.Final, blind *task, closes tim
 		return
 	}
 	s := e.saved[sent]
-	finalist := submission{blind.linear(s.linear), ledger.FinalistID(s.ID), final.Tallies[slices.Index(final.Teams, e.Name)]}
+	finalist := submission{blind.linear(s.linear), state.FinalistID(s.ID), final.Tallies[slices.Index(final.Teams, e.Name)]}
 	score := c.score(finalist).Score
 	c.checkSubgroups(finalist.model, score)
 	if score.Entered != sent || len(score.Hospitals) != len(final.Cohort) || score.Saved.Before(closes) {

@@ -10,7 +10,7 @@ import (
 
 	admission "github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -39,7 +39,7 @@ func deepAndWide(layers int) []byte {
 func TestHeavyFilesOfAGibibyteAreScoredBesideALightChallenge(t *testing.T) {
 	skipUnlessHeavy(t)
 	huge, light := newTask("huge", 5), newTask("sepsis", 5)
-	huge.file.MaxModelBytes, huge.file.MaxModelCost, huge.file.Stall = ledger.MaxModelBytes, 1e9, "30m"
+	huge.file.MaxModelBytes, huge.file.MaxModelCost, huge.file.Stall = form.MaxModelBytes, 1e9, "30m"
 	c := start(t, setup{tasks: []*task{light, huge}, patience: 30 * time.Minute})
 	peak := c.watchMemory(c.Hospitals[0])
 	var matrices [][][]uint64
@@ -51,7 +51,7 @@ func TestHeavyFilesOfAGibibyteAreScoredBesideALightChallenge(t *testing.T) {
 		t.Errorf("the large model gives %v, and the small one %v", matrices[1], matrices[0])
 	}
 	t.Logf("a hospital peaked at %d MiB, with its sandboxes", peak())
-	if most := admission.TaskOf(&wire.ChallengeSpec{MaxModelBytes: ledger.MaxModelBytes}).MaxResident(); int64(peak()) > most>>20 {
+	if most := admission.TaskOf(&wire.ChallengeSpec{MaxModelBytes: form.MaxModelBytes}).MaxResident(); int64(peak()) > most>>20 {
 		t.Errorf("that is over the %d MiB to which it agreed", most>>20)
 	}
 }

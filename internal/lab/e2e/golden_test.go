@@ -16,7 +16,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -54,10 +55,10 @@ func TestMakeGolden(t *testing.T) {
 	plain.file.Silence = "3s"
 	sampled := small(newTask("sampled", 5).withNoise(3, 5))
 	sampled.file.Inference, sampled.file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
-	sampled.file.ProofSample = new(challenge.ProofSample(ledger.MinProofSample))
+	sampled.file.ProofSample = new(challenge.ProofSample(form.MinProofSample))
 	sampled.file.Noise.Leaves = 0.5
 	targets := local.Challenge{File: challengeOn(t, "targets", goldenTargets), Records: func(h int, folder string) (string, error) {
-		if h >= ledger.MinHospitals {
+		if h >= form.MinHospitals {
 			return "", nil
 		}
 		return "targets.csv", os.WriteFile(filepath.Join(folder, "targets.csv"), csvOf("targets", h), 0o600)
@@ -152,7 +153,7 @@ func (c goldenRun) playAbsenceAndLie(k *task) {
 	gone.Kill()
 	c.move(2, "set-aside", fmt.Sprint(c.submit(k.linear(4)).tally), "--reason", "hostile")
 	c.restart(liar, gone)
-	again := submission{model: narrow.model, id: ledger.RescoreID(narrow.id)}
+	again := submission{model: narrow.model, id: state.RescoreID(narrow.id)}
 	c.await(func() error {
 		status, err := c.Client.Status(c.ctx, narrow.id)
 		ok(c.t, err)
@@ -202,7 +203,7 @@ func (c goldenRun) playFinalAndTraining() {
 	ok(c.t, c.folder.WriteReceipt(c.Trust, "training", trained, nil))
 
 	final := c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed })
-	c.keep("final", submission{blind.linear(1), ledger.FinalistID(entry.id), final.Tallies[0]})
+	c.keep("final", submission{blind.linear(1), state.FinalistID(entry.id), final.Tallies[0]})
 }
 
 func (c goldenRun) playReplacement(k *task) {

@@ -24,6 +24,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -258,7 +259,7 @@ func wideTask() *task {
 		}
 	}
 	k := taskOf("wide", sets)
-	k.file.MaxModelBytes, k.file.Inference = ledger.UsualModelBytes, "provable"
+	k.file.MaxModelBytes, k.file.Inference = form.UsualModelBytes, "provable"
 	return k
 }
 

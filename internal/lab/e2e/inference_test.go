@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -167,7 +168,7 @@ func checkProvedReceipt(c *cluster, data, model, otherModel []byte) {
 	ok(c.t, err)
 	at, state, err := checkpoint.NewVerifier(c.Trust).StateProof(r.StateProof)
 	ok(c.t, err)
-	features, err := ledger.NewView(at, state).FeatureCommitments(ledger.TestPanel("sepsis"), c.Hospitals[3].Name)
+	features, err := ledger.NewView(at, state).FeatureCommitments(form.TestPanel("sepsis"), c.Hospitals[3].Name)
 	ok(c.t, err)
 	r.StateProof.Proof[bytes.Index(r.StateProof.Proof, features)+len(features)-1] ^= 1
 	if _, err := verifier.Verify(wire.Encode(r)); err == nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -32,7 +32,7 @@ func TestOneMemberCannotStartAJobThatTheOthersHaveNoRoomFor(t *testing.T) {
 	entry := &wire.Entry{ExpiresMs: time.Now().Add(time.Minute).UnixMilli(), Step: &wire.Entry_Train{Train: c.plan(f).Spec}}
 	_, err := c.doors(key)[0].Post(c.ctx, key.SignEntry(c.Trust.ID, entry))
 	ok(t, err)
-	id := ledger.JobID(c.Trust.ID, key.Public(), entry.GetTrain())
+	id := state.JobID(c.Trust.ID, key.Public(), entry.GetTrain())
 	look := func() *wire.Job {
 		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Job{Job: id}})
 		ok(t, err)
@@ -53,7 +53,7 @@ func TestOneMemberCannotStartAJobThatTheOthersHaveNoRoomFor(t *testing.T) {
 	entry.Step = &wire.Entry_Train{Train: c.plan(f).Spec}
 	_, err = c.doors(other)[1].Post(c.ctx, other.SignEntry(c.Trust.ID, entry))
 	ok(t, err)
-	c.awaitRounds(ledger.JobID(c.Trust.ID, other.Public(), entry.GetTrain()), 2)
+	c.awaitRounds(state.JobID(c.Trust.ID, other.Public(), entry.GetTrain()), 2)
 	if job := look(); !job.Waits || len(job.Vouchers) != 1 {
 		t.Errorf("the large job has %d vouchers, and has finished %d rounds", len(job.Vouchers), job.Finished)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // deepened adds 36 MiB of layers to a model, whose result is zero.
@@ -52,7 +53,7 @@ func hasBusySandbox(n *local.Node) error {
 // Each of those has one core, and memory for only one heavy model beside the large run.
 func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 	slow, table := newTask("slow", 5), newTask("sepsis", 5)
-	slow.file.MaxModelBytes, slow.file.MaxModelCost, slow.file.Stall = ledger.UsualModelBytes, 10_000_000, "1h"
+	slow.file.MaxModelBytes, slow.file.MaxModelCost, slow.file.Stall = form.UsualModelBytes, 10_000_000, "1h"
 	for h, many := range slow.sets[:2] { // one alone would hold too much of the cohort
 		for i := many.Len(); i < records; i++ {
 			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(i%59)...), append(many.Labels, i%7%2), append(many.IDs, fmt.Sprint("more-", h, "-", i))
@@ -69,7 +70,7 @@ func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 	large := c.submit(deepened(slow.linear(0)))
 	for i := range 5 {
 		c.await(func() error {
-			if record, _ := c.presence(slow, 0); ledger.DutyOn(record, ledger.TestPanel("slow")).Delivered > 0 {
+			if record, _ := c.presence(slow, 0); ledger.DutyOn(record, form.TestPanel("slow")).Delivered > 0 {
 				return nil
 			}
 			return hasBusySandbox(c.Hospitals[0])
@@ -80,7 +81,7 @@ func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 			if absent {
 				t.Fatalf("heavy model %d has made the hospital absent", i+1)
 			}
-			return atLeast(int(heavy.tally), int(ledger.DutyOn(record, ledger.TestPanel("sepsis")).Delivered), "tallies are delivered")
+			return atLeast(int(heavy.tally), int(ledger.DutyOn(record, form.TestPanel("sepsis")).Delivered), "tallies are delivered")
 		})
 		c.scoreOver(5, heavy)
 	}

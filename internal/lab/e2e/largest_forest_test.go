@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // One team sends one forest of 101 MiB, to a challenge that allows 128. The hospital is measured with its sandboxes.
@@ -127,7 +128,7 @@ func forestBesideRecords(t *testing.T, many, width int) {
 	ok(t, err)
 	c.await(func() error {
 		record, _ := c.presence(forests, 0)
-		return atLeast(1, int(ledger.DutyOn(record, ledger.TestPanel(forests.file.Name)).Delivered), "reports are delivered")
+		return atLeast(1, int(ledger.DutyOn(record, form.TestPanel(forests.file.Name)).Delivered), "reports are delivered")
 	})
 	t.Logf("the hospital reached %d MiB", peak())
 	if peak() >= 1<<10 {

@@ -10,8 +10,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
 
@@ -67,7 +67,7 @@ func TestAStudysShortlistedFinalOutlastsWithdrawalsAndChangesOfSize(t *testing.T
 	c.restart(c.Hospitals[0])
 	final := c.awaitFinal(func(f *client.Final) bool { return f.Published == 2 })
 	for _, i := range []int{0, 2} {
-		c.scoreOver(5, submission{blind.linear(i + 1), ledger.FinalistID(sent[i].id), final.Tallies[slices.Index(final.Teams, c.Teams[i].Name)]})
+		c.scoreOver(5, submission{blind.linear(i + 1), state.FinalistID(sent[i].id), final.Tallies[slices.Index(final.Teams, c.Teams[i].Name)]})
 	}
 	c.expect("is in order", "audit")
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -55,7 +56,7 @@ func (c *cluster) noiseKeyOf(n *local.Node, number uint64) *identity.Key {
 	if t.ReportFormat < 3 {
 		return c.keyOf(n)
 	}
-	name := ledger.ChallengeOf(t.Panel)
+	name := form.ChallengeOf(t.Panel)
 	view, err = c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
 	ok(c.t, err)
 	listed := lt.Must(settings.Listings(lt.Must(hospital.ReadConfig(n.Config())).Joined()))
@@ -76,7 +77,7 @@ func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []u
 		sum = append(sum, make([]int64, len(counts)-len(sum))...)
 		mirrored := tally.Mirrored([tally.CoinSize]byte(coin), c.keyOf(c.Hospitals[h]).Public(), len(counts))
 		widths := append(slices.Repeat([]privacy.Width{width}, len(counts)-len(ofSums)), ofSums...)
-		for i, drawn := range ledger.DrawNoise(c.noiseKeyOf(c.Hospitals[h], s.Tally), c.Trust.ID, id, width, counts, ofSums...) {
+		for i, drawn := range form.DrawNoise(c.noiseKeyOf(c.Hospitals[h], s.Tally), c.Trust.ID, id, width, counts, ofSums...) {
 			noise := int64(drawn) - 4*int64(widths[i])
 			if s.Privacy.Study {
 				noise = int64(drawn) - 14*int64(widths[i].Stated())
@@ -116,13 +117,13 @@ func TestACraftedModelReadsRecordsOnlyWithoutNoise(t *testing.T) {
 		for _, attack := range []string{"guess-", "read-"} {
 			c := probe.Challenge(attack+b.name, b.noise, patients)
 			if strings.HasPrefix(b.name, "proved-") {
-				c.File.Inference, c.File.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(ledger.MinProofSample))
+				c.File.Inference, c.File.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(form.MinProofSample))
 				c.File.DefaultScale = &challenge.Scale{Max: 1200, Decimals: new(0)}
 			}
 			challenges = append(challenges, c)
 		}
 	}
-	c := layOut(t, setup{challenges: challenges, hospitals: ledger.MinHospitals})
+	c := layOut(t, setup{challenges: challenges, hospitals: form.MinHospitals})
 	c.Teams = nil
 	ok(t, c.Up(c.ctx, nil))
 	attacker := func(challenge string) probe.Team {

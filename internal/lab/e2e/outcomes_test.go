@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 )
 
@@ -25,7 +25,7 @@ func TestEveryKindOfTargetIsShown(t *testing.T) {
 	records := func(h int, folder string) (string, error) {
 		return "ward.csv", os.WriteFile(filepath.Join(folder, "ward.csv"), csvOf("ward", h), 0o600)
 	}
-	c := layOut(t, setup{challenges: []local.Challenge{{File: file, Records: records}}, hospitals: 2 * ledger.MinHospitals})
+	c := layOut(t, setup{challenges: []local.Challenge{{File: file, Records: records}}, hospitals: 2 * form.MinHospitals})
 	sites, err := c.ServePages()
 	ok(t, err)
 	ok(t, c.Up(c.ctx, nil))

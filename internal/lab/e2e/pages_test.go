@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -29,7 +29,7 @@ type visitor struct {
 
 func TestThePagesInABrowser(t *testing.T) {
 	k, given := provingTask("mortality", "provable", 5)
-	given.file.ProofSample = new(challenge.ProofSample(ledger.MinProofSample))
+	given.file.ProofSample = new(challenge.ProofSample(form.MinProofSample))
 	c := layOut(t, setup{tasks: []*task{given}})
 	sites, err := c.ServePages()
 	ok(t, err)

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -33,7 +33,7 @@ func TestFortyRacingSubmissionsSaveTwenty(t *testing.T) {
 
 	var saved []submission
 	for i, m := range models {
-		id := ledger.SubmissionID(c.Trust.ID, team.Key.Public(), &wire.Submission{Challenge: k.file.Name, Model: wire.Hash(m.file)})
+		id := state.SubmissionID(c.Trust.ID, team.Key.Public(), &wire.Submission{Challenge: k.file.Name, Model: wire.Hash(m.file)})
 		status, err := c.Client.Status(c.ctx, id)
 		switch {
 		case errs[i] == nil && err == nil:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 )
 
 func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
@@ -27,7 +28,7 @@ func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
 	c.expect("will be scored again when all are back", "status", fmt.Sprint(narrow.tally))
 
 	c.restart(c.Hospitals[away])
-	again := submission{model: narrow.model, id: ledger.RescoreID(narrow.id)}
+	again := submission{model: narrow.model, id: state.RescoreID(narrow.id)}
 	c.await(func() error {
 		status, err := c.Client.Status(c.ctx, narrow.id)
 		ok(t, err)

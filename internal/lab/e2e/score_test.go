@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -103,7 +104,7 @@ func (c *cluster) checkCounts(m *model, s *score.Score) {
 	if s.InferenceProved {
 		submitted = c.entry(s.Challenge, m).File
 	}
-	if len(cohort) < ledger.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(submitted)) {
+	if len(cohort) < form.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(submitted)) {
 		c.t.Fatalf("tally %d is of model %s over hospitals %v", s.Tally, s.Model, cohort)
 	}
 	if m.task.file.Inference == "" && !s.InferenceProved {

@@ -15,8 +15,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -68,7 +68,7 @@ func TestAFinalForAShortlist(t *testing.T) {
 	final := c.awaitFinal(func(f *client.Final) bool { return f.Published == 2 })
 	for i, team := range c.Teams[:3] {
 		if place := slices.Index(final.Teams, team.Name); place >= 0 {
-			c.scoreOver(5, submission{blind.linear(i + 1), ledger.FinalistID(sent[i].id), final.Tallies[place]})
+			c.scoreOver(5, submission{blind.linear(i + 1), state.FinalistID(sent[i].id), final.Tallies[place]})
 		} else {
 			c.expect("not on the shortlist", "final", "show", "--challenge", "sepsis", "--key", identity.KeyPath(c.Dir+"/teams", team.Name))
 		}
@@ -128,7 +128,7 @@ func TestALargeFinal(t *testing.T) {
 	t.Logf("it was published after %.0f s; %s", time.Since(began).Seconds(), c.peakMemory())
 	for i, card := range cards {
 		teams.Go(func() error {
-			c.scoreOver(5, submission{blind.linear(i % models), ledger.FinalistID(ids[i]), final.Tallies[slices.Index(final.Teams, card.Name)]})
+			c.scoreOver(5, submission{blind.linear(i % models), state.FinalistID(ids[i]), final.Tallies[slices.Index(final.Teams, card.Name)]})
 			return nil
 		})
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -107,7 +107,7 @@ func (c *cluster) expectNoChoice() {
 	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
 		team, err := c.Client.Team(c.ctx, c.Teams[0].Key.Public())
 		ok(c.t, err)
-		if chosen := ledger.EntrantOf(team, "sepsis").GetChosen(); chosen != 0 {
+		if chosen := state.EntrantOf(team, "sepsis").GetChosen(); chosen != 0 {
 			c.t.Fatalf("tally %d was chosen an hour after the close", chosen)
 		}
 	}

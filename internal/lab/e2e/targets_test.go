@@ -21,7 +21,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -312,7 +314,7 @@ func scoreEveryKind(t *testing.T, study bool) {
 		}})
 		challenges[len(challenges)-1].File.Noise.Uniform = !study
 	}
-	c := start(t, setup{challenges: challenges, hospitals: ledger.MinHospitals})
+	c := start(t, setup{challenges: challenges, hospitals: form.MinHospitals})
 	for _, kind := range kinds {
 		file := modelFor(kind.labels, 0).Model().Bytes()
 		id, r := c.scoreOf(kind.name, file)
@@ -393,7 +395,7 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 	c.restart(c.Hospitals[liar])
 	var again *client.Receipt
 	c.await(func() (err error) {
-		again, err = c.Client.Wait(c.ctx, ledger.RescoreID(missed), nil)
+		again, err = c.Client.Wait(c.ctx, state.RescoreID(missed), nil)
 		return err
 	})
 	if s := again.Score; len(s.Hospitals) != hospitals || len(s.Tables) != 7 || len(s.Subgroups) != 2 {
@@ -409,17 +411,17 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 	if slices.Contains(r.Score.Hospitals, c.Hospitals[liar].Name) || lie.Liar.Name != c.Hospitals[liar].Name {
 		t.Fatalf("the score covers %v, and the lie on record is %v", r.Score.Hospitals, lie)
 	}
-	c.checkTables("open", ledger.RescoreID(missed), again.Score)
+	c.checkTables("open", state.RescoreID(missed), again.Score)
 	c.checkTables("open", id, r.Score)
 
 	c.skipToward(file.Closes.Time)
 	c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed && len(f.Tallies) == 1 })
-	r, err = c.Client.Wait(c.ctx, ledger.FinalistID(id), nil)
+	r, err = c.Client.Wait(c.ctx, state.FinalistID(id), nil)
 	ok(t, err)
 	if !r.Score.Final || !r.Score.InferenceProved || r.Score.Proof.Extent == score.Sampled {
 		t.Errorf("the final's score is %+v", r.Score)
 	}
-	c.checkTables("final", ledger.FinalistID(id), r.Score)
+	c.checkTables("final", state.FinalistID(id), r.Score)
 	c.expect("ok inference", "verify", c.write("final.receipt", r.Data), "--model", c.write("model.onnx", model))
 	c.expect("is in order", "audit")
 }

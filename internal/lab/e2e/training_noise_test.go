@@ -10,8 +10,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -54,8 +54,8 @@ func TestEachRoundHasOneDrawOfNoiseWhoseSignsACoinPicks(t *testing.T) {
 	status, err := view.JobStatus(job.ID)
 	ok(t, err)
 	var (
-		state training.State
-		coins [][tally.CoinSize]byte
+		stored training.State
+		coins  [][tally.CoinSize]byte
 	)
 	for _, number := range status.Job.Tallies[:status.Job.Finished] {
 		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Tally{Tally: number}})
@@ -64,15 +64,15 @@ func TestEachRoundHasOneDrawOfNoiseWhoseSignsACoinPicks(t *testing.T) {
 		ok(t, err)
 		if round.Round > 0 {
 			coin := [tally.CoinSize]byte(round.Result.Coin)
-			if want := c.sumWithSkew(plan, round, state.Weights); !slices.Equal(round.Result.Counts, want) || slices.Contains(coins, coin) {
+			if want := c.sumWithSkew(plan, round, stored.Weights); !slices.Equal(round.Result.Counts, want) || slices.Contains(coins, coin) {
 				t.Fatalf("round %d has an earlier one's coin, or the sum\n%v, where in the clear with its noise it is\n%v", round.Round, round.Result.Counts, want)
 			}
 			coins = append(coins, coin)
 		}
-		state, err = plan.Advance(state, round.Round, round.Result.Counts, ledger.CohortRecords(status.Latest.Panel, round))
+		stored, err = plan.Advance(stored, round.Round, round.Result.Counts, state.CohortRecords(status.Latest.Panel, round))
 		ok(t, err)
 	}
-	if !slices.Equal(state.Weights, trained.Weights) {
+	if !slices.Equal(stored.Weights, trained.Weights) {
 		t.Error("the weights do not follow from those sums")
 	}
 	c.audit()

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // While a team's forest runs, the operator saves another challenge's Parquet file again and again, with a row group of 32 million cells.
@@ -43,7 +44,7 @@ func TestAWideParquetFileBesideAHeavyModelLeavesAHospitalWithinItsMemory(t *test
 			t.Fatalf("the hospital reached %d MiB", peak())
 		}
 		record, _ := c.presence(forests, 1)
-		return atLeast(1, int(ledger.DutyOn(record, ledger.TestPanel(forests.file.Name)).Delivered), "reports are delivered")
+		return atLeast(1, int(ledger.DutyOn(record, form.TestPanel(forests.file.Name)).Delivered), "reports are delivered")
 	})
 	t.Logf("the hospital reached %d MiB", peak())
 }

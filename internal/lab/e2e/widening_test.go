@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -57,7 +57,7 @@ type oldReport struct {
 
 func (c *cluster) reportsOn(s submission, reports int) (old []oldReport) {
 	t, counted := c.awaitCounted(s, 0, reports)
-	if !ledger.IsSampled(t.Sampling) {
+	if !form.IsSampled(t.Sampling) {
 		c.t.Fatalf("tally %d needs no coin", s.tally)
 	}
 	_, panel, err := c.Client.Challenge(c.ctx, s.task.file.Name)
@@ -108,7 +108,7 @@ func widenWhileNodesFail(t *testing.T, study bool) {
 	const hospitals = 10
 	k := newTask("sepsis", hospitals).withNoise(3, 4)
 	k.file.Noise.Uniform = !study
-	k.file.Inference, k.file.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(ledger.MinProofSample))
+	k.file.Inference, k.file.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(form.MinProofSample))
 	k.file.Noise.Epsilon, k.file.Silence, k.file.Stall = 1, "30m", "1h"
 	c := layOut(t, setup{tasks: []*task{k}})
 	slow, paused, wiped, cheat := c.Hospitals[0], c.Hospitals[1], c.Hospitals[2], c.Hospitals[9]
@@ -146,7 +146,7 @@ func widenWhileNodesFail(t *testing.T, study bool) {
 	for _, s := range saved {
 		score := c.score(s).Score
 		sealed, _ := c.tallyNow(s)
-		if score.Privacy.Width != widened.NoiseWidth || score.Privacy.Width <= old[0].ref.NoiseWidth || len(score.Hospitals) != ledger.MinHospitals {
+		if score.Privacy.Width != widened.NoiseWidth || score.Privacy.Width <= old[0].ref.NoiseWidth || len(score.Hospitals) != form.MinHospitals {
 			t.Errorf("tally %d has a width of %d over %v, and began with %d", s.tally, score.Privacy.Width, score.Hospitals, old[0].ref.NoiseWidth)
 		}
 		for _, report := range old {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -109,7 +110,7 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 	boards := map[string]*board.Board{}
 	for _, name := range lt.Must(v.Directory()).Challenges {
 		spec := lt.Must(v.Challenge(name)).Spec
-		for final, panel := range map[bool]string{false: ledger.TestPanel(name), true: ledger.FinalPanel(name)} {
+		for final, panel := range map[bool]string{false: form.TestPanel(name), true: form.FinalPanel(name)} {
 			var scores []*score.Score
 			boardName := ledger.BoardName(name, final)
 			for i := range lt.Must(v.Board(boardName)).Rows {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -89,7 +89,7 @@ func (c *Consortium) StartHospitals(ctx context.Context) error {
 				joined[challenge.Name] = append(joined[challenge.Name], n)
 			}
 			if t := challenge.Training; t.Records != "" && len(t.Teams)+len(t.Jobs) > 0 {
-				trains[n] = append(trains[n], ledger.TrainingPanel(challenge.Name))
+				trains[n] = append(trains[n], form.TrainingPanel(challenge.Name))
 			}
 		}
 	}

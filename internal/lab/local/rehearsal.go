@@ -15,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,7 +53,7 @@ func ReadRehearsal(challengeFile, recordsFolder string) (*Rehearsal, error) {
 			r.names = append(r.names, entry.Name())
 		}
 	}
-	if least := max(int(file.MinHospitals), ledger.MinHospitals); len(r.names) < least {
+	if least := max(int(file.MinHospitals), form.MinHospitals); len(r.names) < least {
 		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, or folders of images, or .zip files of patients, not %d", least, recordsFolder, len(r.names))
 	}
 	// The consortium's own organiser takes the place of the file's.
@@ -106,15 +106,15 @@ func (r *Rehearsal) LayOut(dir, binary string, sizes Sizes) (*Consortium, error)
 	}
 	own := Challenge{
 		File:    r.file,
-		Records: func(index int, _ string) (string, error) { return checked(index, "", ledger.TestPanel(r.spec.Name)) },
+		Records: func(index int, _ string) (string, error) { return checked(index, "", form.TestPanel(r.spec.Name)) },
 		Training: func(index int, _ string) (hospital.Training, error) {
-			path, err := checked(index, "training", ledger.TrainingPanel(r.spec.Name))
+			path, err := checked(index, "training", form.TrainingPanel(r.spec.Name))
 			return generous(path), err
 		},
 	}
 	if r.file.HasFinal() {
 		own.FinalRecords = func(index int, _ string) (string, error) {
-			return checked(index, "final", ledger.FinalPanel(r.spec.Name))
+			return checked(index, "final", form.FinalPanel(r.spec.Name))
 		}
 	}
 	return LayOut(dir, binary, Plan{

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -48,8 +49,8 @@ func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consor
 		Hospitals: workload.Hospitals{Count: sizes.Hospitals, Records: sizes.Hospitals * sizes.Records, SizeSkew: 0.5},
 		Teams:     workload.Teams{Count: sizes.Teams},
 		Challenges: []workload.Challenge{
-			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, ProveInference: true, Noise: true},
-			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: ledger.MinHospitals, ProveInference: true},
+			{Name: "diagnosis", Share: 1, Classes: 10, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: form.MinHospitals, ProveInference: true, Noise: true},
+			{Name: "mortality", Share: 1, Classes: 2, Features: 32, Ciphertexts: 200, LabelSkew: 1, MinHospitals: form.MinHospitals, ProveInference: true},
 		},
 		Models: []workload.Model{
 			{Kind: workload.Linear, Share: 1},

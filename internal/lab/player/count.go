@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -55,7 +55,7 @@ func RebuildNoise(consortium []byte, keys map[int]*identity.Key, noiseKey func(a
 		for place, counts := range answers[i].BySet {
 			key := noiseKey(q.Arrival, q.Hospitals[place])
 			mirrored := mirroredBy(q.Noise.Coin, keys[q.Hospitals[place]].Public(), q.Noise.Counts)
-			for j, noise := range ledger.DrawNoise(key, consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:], q.Noise.OfSums...) {
+			for j, noise := range form.DrawNoise(key, consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:], q.Noise.OfSums...) {
 				if mirrored[j] {
 					noise = widths[j].Bound() - noise
 				}

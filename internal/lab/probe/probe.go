@@ -18,15 +18,15 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
-	// Patients is how many there are to attack, over [ledger.MinHospitals] hospitals.
+	// Patients is how many there are to attack, over [form.MinHospitals] hospitals.
 	Patients = 560
 	// An age is a number of months below ages, and no two patients share one. A measurement has measurementBits bits.
 	ages, measurementBits = 1200, 9
@@ -59,11 +59,11 @@ func Challenge(name string, noise *challenge.Noise, patients []Record) local.Cha
 		Noise: noise, Bins: new(uint32(bins)), Lanes: new(uint32(0)), Inference: challenge.InferenceOff,
 	}
 	return local.Challenge{File: file, Records: func(hospital int, folder string) (string, error) {
-		if hospital >= ledger.MinHospitals {
+		if hospital >= form.MinHospitals {
 			return "", nil
 		}
 		set := &records.Set{Schema: schema}
-		for i := hospital; i < len(patients); i += ledger.MinHospitals {
+		for i := hospital; i < len(patients); i += form.MinHospitals {
 			p := patients[i]
 			set.Features = append(set.Features, float32(p.Age), float32(p.Measurements[0]), float32(p.Measurements[1]))
 			set.Labels, set.IDs = append(set.Labels, p.Outcome), append(set.IDs, fmt.Sprint(name, "-", i))

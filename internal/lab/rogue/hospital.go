@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -174,19 +174,19 @@ func (h *rogueHospital) steal(ctx context.Context, own *wire.Report) ([]byte, er
 	}
 }
 
-func (h *rogueHospital) skew(form *ledger.Form, noise []uint64) {
+func (h *rogueHospital) skew(f *form.Form, noise []uint64) {
 	if h.lie() != Skew {
 		return
 	}
-	if form.Job != nil {
+	if f.Job != nil {
 		for i := range noise {
-			noise[i] = 2 * privacy.Tail * uint64(form.Tally.NoiseWidth)
+			noise[i] = 2 * privacy.Tail * uint64(f.Tally.NoiseWidth)
 		}
 		return
 	}
 	clear(noise)
-	for cell := 0; cell < len(noise); cell += len(form.Spec.Targets[0].Classes) + 1 {
-		noise[cell] = ledger.WidthOf(form.Spec, form.Tally.NoiseWidth).Bound()
+	for cell := 0; cell < len(noise); cell += len(f.Spec.Targets[0].Classes) + 1 {
+		noise[cell] = form.WidthOf(f.Spec, f.Tally.NoiseWidth).Bound()
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/floor"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -98,7 +98,7 @@ func (w *World) convert(challenge int, model []byte) (*prepare.Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), ledger.UsualModelBytes, math.MaxInt64
+	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), form.UsualModelBytes, math.MaxInt64
 	spec, err := file.Spec()
 	if err != nil {
 		return nil, err
@@ -176,7 +176,7 @@ func (w *World) stepModel(challenge int, model []byte, bins *wire.Bins) (*intmod
 	if err != nil || m.Integer == nil {
 		return nil, err
 	}
-	layout, err := ledger.LayoutWith(m.Spec, bins)
+	layout, err := form.LayoutWith(m.Spec, bins)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -36,28 +37,28 @@ func (c *Consortium) kindsAt(hospital string, records uint64, layout counts.Layo
 
 // enrolled returns the arguments of tally.Key.Enrol.
 func (c *Consortium) enrolled(hospital, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
-	layout := ledger.EnrolmentLayout(panel, spec)
+	layout := form.EnrolmentLayout(panel, spec)
 	layout.Stated = e.Subgroups
-	return Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
+	return Must(form.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
 		Must(layout.EnrolmentCounts(c.kindsAt(hospital, e.Records, layout))),
 		c.Key(hospital).Derive("test enrolment")
 }
 
 // Enrolment returns what [Consortium.Enrol] signs.
 func (c *Consortium) Enrolment(hospital, challenge string, records uint64, revision uint32) *wire.Enrol {
-	return c.enrolment(hospital, challenge, ledger.TestPanel(challenge), records, revision)
+	return c.enrolment(hospital, challenge, form.TestPanel(challenge), records, revision)
 }
 
 // EnrolFinal returns a hospital's enrolment of this many records for a challenge's final.
 func (c *Consortium) EnrolFinal(hospital, challenge string, records uint64) []byte {
-	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.enrolment(hospital, challenge, ledger.FinalPanel(challenge), records, 0)}})
+	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.enrolment(hospital, challenge, form.FinalPanel(challenge), records, 0)}})
 }
 
 func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64, revision uint32) *wire.Enrol {
 	v := c.View()
 	admitted := Must(v.Challenge(challenge))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
-	if layout := ledger.EnrolmentLayout(panel, admitted.Spec); layout.Subgroups() > 0 {
+	if layout := form.EnrolmentLayout(panel, admitted.Spec); layout.Subgroups() > 0 {
 		e.Subgroups = Must(layout.RoundSubgroups(c.kindsAt(hospital, records, layout), func(int) uint64 { return records }))
 	}
 	statement, counts, seed := c.enrolled(hospital, panel, admitted.Spec, e)
@@ -65,13 +66,13 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved, Subgroups: e.Subgroups}
 	if ledger.HasFeatureCommitments(panel, admitted.Spec) {
 		// Any points will do, since the rules check no proof of inference.
-		size := Must(ledger.Schema(admitted.Spec).EnrolmentSize(int(records)))
+		size := Must(form.Schema(admitted.Spec).EnrolmentSize(int(records)))
 		enrol.FeatureCommitments = bytes.Repeat(group.HashToPoint("ledgertest", e.Commitment).Bytes(), size/group.PointSize)
 	}
 	return enrol
 }
 
-func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *ledger.Form) {
+func (c *Consortium) form(number uint64, seat uint32) (hospital string, _ *form.Form) {
 	v, t := c.View(), c.Tally(number)
 	hospital = Must(v.Panel(t.Panel)).Seats[seat].Hospital
 	return hospital, Must(v.Form(t, hospital))
@@ -147,7 +148,7 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 // SumOfReports is Sum before any noise has been added.
 func (c *Consortium) SumOfReports(number uint64) *tally.Sum {
 	t := c.Tally(number)
-	return Must(Must(c.View().Terms(t)).Key.Sum(ledger.SumContext(c.Trust.ID, t), c.CheckedReports(number)))
+	return Must(Must(c.View().Terms(t)).Key.Sum(form.SumContext(c.Trust.ID, t), c.CheckedReports(number)))
 }
 
 // CheckedReports returns the reports of a sealed tally, which must have been kept and be good.
@@ -171,7 +172,7 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 		return nil, nil
 	}
 	key := Must(c.View().Terms(t)).Key
-	toss := ledger.NoiseToss(c.Trust.ID, key, t)
+	toss := form.NoiseToss(c.Trust.ID, key, t)
 	var sent []tally.SentShare
 	for _, member := range c.Everyone()[:key.Threshold()] {
 		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(coinprover.Share(toss, c.keyShare(t, member)))})
@@ -184,7 +185,7 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 // NoiseCoinShare returns a member's share of that coin.
 func (c *Consortium) NoiseCoinShare(number uint64, member uint32) []byte {
 	t := c.Tally(number)
-	return Must(coinprover.Share(ledger.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t), c.keyShare(t, member)))
+	return Must(coinprover.Share(form.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t), c.keyShare(t, member)))
 }
 
 func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
@@ -195,14 +196,14 @@ func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
 // Share returns a member's signed share of a tally's sum.
 func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
 	t := c.Tally(number)
-	return ledger.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(tallyprover.Share(c.keyShare(t, member), sum)))
+	return form.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(tallyprover.Share(c.keyShare(t, member), sum)))
 }
 
 // CoinAnswer returns a member's answer to a seat's request for its coin, before it is signed.
 func (c *Consortium) CoinAnswer(number uint64, seat, member uint32, digest []byte) *wire.CoinAnswer {
 	_, form := c.form(number, seat)
 	keyShare := Must(c.openShare(Must(c.View().Key(form.Enrolment.KeyEpoch)), member))
-	return Must(form.AnswerCoin(keyShare, digest))
+	return Must(ledger.AnswerCoin(form, keyShare, digest))
 }
 
 // Commit puts a seat's commitment on the ledger, in a block of its own.
@@ -215,25 +216,25 @@ func (c *Consortium) Commit(number uint64, seat uint32, digest []byte) {
 func (c *Consortium) BlockAnswer(number uint64, seat, member uint32) *wire.Answer {
 	_, form := c.form(number, seat)
 	block := Must(c.View().BlockOf(form))
-	answer := Must(form.AnswerBlock(Must(c.openShare(form.Key, member)), block.Root))
+	answer := Must(ledger.AnswerBlock(form, Must(c.openShare(form.Key, member)), block.Root))
 	return &wire.Answer{CoinAnswer: c.Member(member).Sign(c.Trust.ID, answer), CoinPath: Must(c.View().Paths(form.Tally, block))[seat]}
 }
 
 // Coin returns the coin that picks the sample of a commitment on the ledger, with a proof from these members' shares.
 func (c *Consortium) Coin(number uint64, seat uint32, digest []byte, members []uint32) (coin.Value, *wire.Coin) {
-	_, form := c.form(number, seat)
-	tossed := &wire.Coin{Sharing: ledger.Sharing(form.Key), InBlock: true}
+	_, f := c.form(number, seat)
+	tossed := &wire.Coin{Sharing: form.Sharing(f.Key), InBlock: true}
 	var sent []tally.SentShare
 	for _, member := range members {
 		answer := c.BlockAnswer(number, seat, member)
 		tossed.Path = answer.CoinPath
 		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(wire.Decode[wire.CoinAnswer](answer.CoinAnswer.Payload)).Share})
 	}
-	toss := Must(form.BlockToss(tossed.Sharing, form.Root(digest, tossed.Path)))
+	toss := Must(f.BlockToss(tossed.Sharing, f.Root(digest, tossed.Path)))
 	shares, _ := toss.CheckShares(sent)
 	value, proof, err := toss.Combine(shares)
 	tossed.Proof = Must(proof, err)
-	return form.SampleCoin(tossed, value, digest), tossed
+	return f.SampleCoin(tossed, value, digest), tossed
 }
 
 // FalseShare returns a share that the member has signed, and whose proof is false.
@@ -252,7 +253,7 @@ func (c *Consortium) Decryption(number uint64) *wire.Decryption {
 	for _, member := range c.Everyone()[:sum.Threshold()] {
 		signed := c.Share(number, member, sum)
 		set.Shares = append(set.Shares, signed)
-		sent = append(sent, Must(ledger.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(number), sum, signed)))
+		sent = append(sent, Must(form.VerifyShare(c.Trust.ID, c.Roster(), c.Tally(number), sum, signed)))
 	}
 	shares, _ := sum.CheckShares(sent)
 	return &wire.Decryption{Tally: number, Counts: Must(sum.Decrypt(shares)), ShareSet: c.KeepBlob(wire.Encode(set)), Sharing: uint32(sum.Epoch()), Coin: sum.Coin()}

@@ -36,7 +36,7 @@ func (c *Consortium) StateProof(read func(*ledger.View)) *wire.StateProof {
 // Receipt gathers whatever evidence there is for a published tally, without checking it.
 func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 	t := c.Tally(number)
-	r := &wire.Receipt{Tally: number, StateProof: c.StateProof(func(v *ledger.View) { _, _ = receipt.Read(v, number) })}
+	r := &wire.Receipt{Tally: number, StateProof: c.StateProof(func(v *ledger.View) { _, _ = receipt.Read(v.View, number) })}
 	for _, hash := range t.GetSeal().GetReports() {
 		r.Reports = append(r.Reports, c.Blobs[string(hash)])
 	}
@@ -52,14 +52,14 @@ func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 func (c *Consortium) SealedReceipt(number uint64) *wire.Receipt {
 	r, decryption := c.Receipt(number), c.Decryption(number)
 	r.Plaintext = &wire.Plaintext{Counts: decryption.Counts, Coin: decryption.Coin}
-	r.StateProof = c.StateProof(func(v *ledger.View) { Must(receipt.ReadSealed(v, number, r.Plaintext)) })
+	r.StateProof = c.StateProof(func(v *ledger.View) { Must(receipt.ReadSealed(v.View, number, r.Plaintext)) })
 	r.Shares = Must(wire.Decode[wire.ShareSet](c.Blobs[string(decryption.ShareSet)]))
 	return r
 }
 
 // ShortReceipt is [Consortium.Receipt] for a short one.
 func (c *Consortium) ShortReceipt(number uint64) *wire.Receipt {
-	stateProof := c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadShort(v, number) })
+	stateProof := c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadShort(v.View, number) })
 	return &wire.Receipt{Tally: number, Short: true, StateProof: stateProof, Shares: c.Receipt(number).Shares}
 }
 

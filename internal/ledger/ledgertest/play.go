@@ -5,6 +5,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -24,7 +26,7 @@ func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ..
 	var entries [][]byte
 	for seat, n := range records {
 		entries = append(entries, c.Enrol(HospitalName(uint32(seat)), spec.Name, n, 0))
-		if ledger.HasFinal(spec) {
+		if form.HasFinal(spec) {
 			entries = append(entries, c.EnrolFinal(HospitalName(uint32(seat)), spec.Name, n))
 		}
 	}
@@ -41,7 +43,7 @@ func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ..
 func (c *Consortium) Save(team, challenge, model string) uint64 {
 	signed := c.Submission(team, challenge, model, ledger.Day(c.At.TimeMs+StepMs))
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: signed}}, ClockMs: c.At.TimeMs})...)
-	id := ledger.SubmissionID(c.Trust.ID, signed.Author, Must(wire.Decode[wire.Submission](signed.Payload)))
+	id := state.SubmissionID(c.Trust.ID, signed.Author, Must(wire.Decode[wire.Submission](signed.Payload)))
 	return Must(c.View().Submission(id)).Number
 }
 
@@ -82,7 +84,7 @@ func (c *Consortium) Pretend(team, challenge, model string) uint64 {
 // PretendToPublish is Publish with made-up counts.
 func (c *Consortium) PretendToPublish(number uint64) {
 	terms := Must(c.View().Terms(c.Tally(number)))
-	decryption := &wire.Decryption{Tally: number, Counts: make([]uint64, terms.Decrypted), ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(terms.Key)}
+	decryption := &wire.Decryption{Tally: number, Counts: make([]uint64, terms.Decrypted), ShareSet: wire.Hash(nil), Sharing: form.Sharing(terms.Key)}
 	decryption.Counts[0] = number
 	if c.Tally(number).NoiseWidth != 0 {
 		decryption.Coin = make([]byte, tally.CoinSize)

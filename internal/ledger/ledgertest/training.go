@@ -1,19 +1,20 @@
 package ledgertest
 
 import (
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // EnrolTraining returns a hospital's first enrolment of a training set.
 func (c *Consortium) EnrolTraining(hospital, challenge string, records uint64) []byte {
-	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.enrolment(hospital, challenge, ledger.TrainingPanel(challenge), records, 0)}})
+	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: c.enrolment(hospital, challenge, form.TrainingPanel(challenge), records, 0)}})
 }
 
 // Consent returns a hospital's next policy.
 func (c *Consortium) Consent(hospital, challenge string, policy *wire.Policy) []byte {
-	panel := ledger.TrainingPanel(challenge)
+	panel := form.TrainingPanel(challenge)
 	revision := Must(c.View().Consent(panel, hospital)).Revision + 1
 	return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{Panel: panel, Revision: revision, Policy: policy}}})
 }
@@ -57,7 +58,7 @@ func (c *Consortium) Stop(team string, job []byte) []byte {
 
 // Start starts a job, for which a quorum has room, and returns its id.
 func (c *Consortium) Start(team string, spec *wire.JobSpec) []byte {
-	id := ledger.JobID(c.Trust.ID, c.Key(team).Public(), spec)
+	id := state.JobID(c.Trust.ID, c.Key(team).Public(), spec)
 	c.Accept(append([][]byte{c.Train(team, spec)}, c.Vouches(c.Quorum(), &wire.Vouch{Jobs: [][]byte{id}})...)...)
 	return id
 }
@@ -81,10 +82,10 @@ func (c *Consortium) PlayRounds(id []byte, n int) {
 }
 
 // roundCounts is for records whose one feature is their label.
-func (c *Consortium) roundCounts(hospital string, form *ledger.Form) []uint64 {
-	records := training.Records{Labels: kinds(form.Enrolment.Records, ledger.EnrolmentLayout(form.Tally.Panel, form.Spec))}
+func (c *Consortium) roundCounts(hospital string, f *form.Form) []uint64 {
+	records := training.Records{Labels: kinds(f.Enrolment.Records, form.EnrolmentLayout(f.Tally.Panel, f.Spec))}
 	for _, label := range records.Labels {
 		records.Features = append(records.Features, float32(label))
 	}
-	return Must(form.Plan()).Counts(form.Tally.Round, form.Job.Weights, records, c.Key(hospital).Derive("test round", form.Tally.Id))
+	return Must(f.Plan()).Counts(f.Tally.Round, f.Job.Weights, records, c.Key(hospital).Derive("test round", f.Tally.Id))
 }

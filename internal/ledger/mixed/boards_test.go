@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -33,7 +33,7 @@ func (w *world) isBest(first *wire.Tally) bool {
 // the team is proved where it is not, and none has beaten it over its widest cohort.
 func (w *world) ledItsTeam(first *wire.Tally) bool {
 	panel := lt.Must(w.view.Panel(first.Panel))
-	ofTeam := slices.DeleteFunc(w.scoresOn(first.Panel), func(t *wire.Tally) bool { return t.Team != first.Team || t.Result == nil || ledger.IsPair(t) })
+	ofTeam := slices.DeleteFunc(w.scoresOn(first.Panel), func(t *wire.Tally) bool { return t.Team != first.Team || t.Result == nil || form.IsPair(t) })
 	own := slices.DeleteFunc(slices.Clone(ofTeam), func(t *wire.Tally) bool { return cmp.Or(t.Rescores, t.Number) != first.Number })
 	return *realFlag || slices.ContainsFunc(own, func(t *wire.Tally) bool {
 		isWider := func(other *wire.Tally) bool {

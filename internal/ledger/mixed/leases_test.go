@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 )
 
 // dripTurns is about 5 s, and a world's stall times are from 6 to 12.
@@ -39,7 +40,7 @@ func (w *world) checkLeases(elapsedMs int64) {
 		}
 	}
 	for _, number := range w.agenda.Collecting {
-		if len(awaited[number]) == 1 && ledger.IsFirstScore(w.tally(number)) && !slices.Contains(leased, number) {
+		if len(awaited[number]) == 1 && state.IsFirstScore(w.tally(number)) && !slices.Contains(leased, number) {
 			w.checkHolding(awaited[number][0], number, elapsedMs)
 		}
 	}

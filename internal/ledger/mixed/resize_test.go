@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -50,7 +51,7 @@ func (w *world) unhurried(voters []uint32) []uint32 {
 // checkKeys wants no addition to make f members enough for the key of a challenge that takes reports, then or later, unless it names that.
 func (w *world) checkKeys() {
 	for _, number := range w.agenda.Collecting {
-		if slices.Contains(w.outgrown, ledger.ChallengeOf(w.tally(number).Panel)) {
+		if slices.Contains(w.outgrown, form.ChallengeOf(w.tally(number).Panel)) {
 			w.fail("f members could decrypt a tally of a challenge that had ended", "%d", number)
 		}
 	}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -116,7 +118,7 @@ func (w *world) needsOnlyK(t *wire.Tally) bool {
 	panel, spec := lt.Must(w.view.Panel(t.Panel)), w.challenge(t.Panel).Spec
 	hasRevoked := slices.ContainsFunc(panel.Seats, func(s *wire.Seat) bool { return lt.Must(w.view.Hospital(s.Hospital)).Revoked })
 	if t.Entered == 0 {
-		return !ledger.IsFirstScore(t) || (!hasRevoked && len(panel.Cells) > 0)
+		return !state.IsFirstScore(t) || (!hasRevoked && len(panel.Cells) > 0)
 	}
 	_, unbalanced := ledger.TooLarge(spec, panel)
 	return lt.Must(w.view.Final(spec.Name)).Sealed != nil || (w.shortlist && spec.SameRecordsAs == "" && !hasRevoked && !unbalanced)
@@ -197,7 +199,7 @@ func (w *world) cohortWithinReach(name string, s search, present []int) []int {
 		}
 	}
 	panel := lt.Must(w.view.Panel(name))
-	if panel.SharedHistory != "" || len(s.measures) > 1 || name == ledger.TrainingPanel(panel.Challenge) {
+	if panel.SharedHistory != "" || len(s.measures) > 1 || name == form.TrainingPanel(panel.Challenge) {
 		return nil
 	}
 	for _, cell := range slices.Concat(panel.Cells, panel.Patches) {
@@ -236,7 +238,7 @@ func (w *world) searchOn(name string) search {
 	for _, spec := range w.specs {
 		other := spec.Name + name[len(own):]
 		panel, err := w.view.Panel(other)
-		if err != nil || (spec.Name != own && (!w.shared || other == ledger.TrainingPanel(spec.Name))) {
+		if err != nil || (spec.Name != own && (!w.shared || other == form.TrainingPanel(spec.Name))) {
 			continue
 		}
 		sums := w.sumsOn(other)
@@ -244,7 +246,7 @@ func (w *world) searchOn(name string) search {
 		for i := range subgroups {
 			for _, seat := range panel.Seats {
 				if h := w.placeOf(seat.Hospital); len(seat.Subgroups) > 0 {
-					subgroups[i].least[h], subgroups[i].most[h] = ledger.Layout(spec).SubgroupRange(seat.Subgroups[i], seat.Records)
+					subgroups[i].least[h], subgroups[i].most[h] = form.Layout(spec).SubgroupRange(seat.Subgroups[i], seat.Records)
 				}
 			}
 			if len(spec.Groupings) > 0 {
@@ -253,7 +255,7 @@ func (w *world) searchOn(name string) search {
 		}
 	}
 	s.measures = []measure{{whole.least, whole.least, s.sums}}
-	if len(w.challenge(name).Spec.Groupings) > 0 && name != ledger.TrainingPanel(own) {
+	if len(w.challenge(name).Spec.Groupings) > 0 && name != form.TrainingPanel(own) {
 		s.measures = append(s.measures, subgroups...)
 	}
 	return s

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
@@ -55,7 +55,7 @@ func (w *world) meritOf(t *wire.Tally) int64 { return w.meritOver(w.firstOf(t), 
 func (w *world) bestsBy(panel string, merit func(first *wire.Tally) int64) map[string]*wire.Tally {
 	bests := map[string]*wire.Tally{}
 	for _, t := range w.scoresOn(panel) {
-		if t.Rescores != 0 || t.Result == nil || ledger.IsPair(t) {
+		if t.Rescores != 0 || t.Result == nil || form.IsPair(t) {
 			continue
 		}
 		if best := bests[t.Team]; best == nil || (t.Proof != nil && best.Proof == nil) || ((t.Proof == nil) == (best.Proof == nil) && merit(t) > merit(best)) {
@@ -76,7 +76,7 @@ func (w *world) bests(panel string) map[string]*wire.Tally {
 
 // boardOf returns what a reader makes of a challenge's rows, with merits for accuracies. Pairs have no rank, and are left out.
 func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
-	panel := lt.Must(w.view.Panel(ledger.TestPanel(spec.Name)))
+	panel := lt.Must(w.view.Panel(form.TestPanel(spec.Name)))
 	var scores []*score.Score
 	for n := range lt.Must(w.view.Board(spec.Name)).Rows {
 		row := lt.Must(wire.Decode[wire.Row](lt.Must(w.view.EncodedRow(spec.Name, n))))
@@ -89,7 +89,7 @@ func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
 			s.Hospitals = append(s.Hospitals, panel.Seats[seat].Hospital)
 		}
 		s.Metrics.Accuracy = new(float64(w.meritOf(t)))
-		if !ledger.IsPair(t) {
+		if !form.IsPair(t) {
 			scores = append(scores, s)
 		}
 	}
@@ -100,7 +100,7 @@ func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
 // its finalist hostile nor set a second score aside, and none of those was given up since a hospital had used up its coin by lying.
 func (w *world) canFollow(best *wire.Tally) bool {
 	isRevoked := lt.Must(w.view.Party(lt.Must(w.view.TeamNamed(best.Team)).Card.Key)).Revoked
-	return !isRevoked && !slices.ContainsFunc(slices.Concat(w.scoresOn(best.Panel), w.scoresOn(ledger.FinalPanel(ledger.ChallengeOf(best.Panel)))), func(t *wire.Tally) bool {
+	return !isRevoked && !slices.ContainsFunc(slices.Concat(w.scoresOn(best.Panel), w.scoresOn(form.FinalPanel(form.ChallengeOf(best.Panel)))), func(t *wire.Tally) bool {
 		lostItsCoin := t.Rescores != 0 && t.Dropped != nil && w.committedTwice[t.Number]
 		isStopped := t.Grounds == wire.Grounds_GROUNDS_HOSTILE || (t.Rescores != 0 && t.Grounds != wire.Grounds_GROUNDS_UNSPECIFIED)
 		return cmp.Or(t.Rescores, t.Entered) == best.Number && (isStopped || lostItsCoin)
@@ -121,7 +121,7 @@ func (w *world) couldScoreAllAgain(panel string, teams int) bool {
 // checkBoards judges each board that has nothing left to do, unless its budget has run short. Merits here have no noise.
 func (w *world) checkBoards() {
 	for _, spec := range w.specs {
-		name := ledger.TestPanel(spec.Name)
+		name := form.TestPanel(spec.Name)
 		bests := w.bests(name)
 		if *realFlag || len(bests) == 0 || !w.couldScoreAllAgain(name, len(bests)) ||
 			slices.ContainsFunc(w.agenda.Collecting, func(n uint64) bool { return w.tally(n).Panel == name }) {
@@ -170,7 +170,7 @@ func (w *world) misranked(b *board.Board, bests map[string]*wire.Tally) (wrong *
 	}
 	for _, best := range due {
 		i := slices.IndexFunc(b.Groups[0].Scores, func(r board.Ranked) bool { return r.Team == best.Team })
-		if i < 0 && w.keyless[[2]string{ledger.ChallengeOf(best.Panel), best.Team}] {
+		if i < 0 && w.keyless[[2]string{form.ChallengeOf(best.Panel), best.Team}] {
 			continue // the result may date from when it had no key, and a new one does not move that
 		}
 		if (best.Proof != nil || !b.Groups[0].Proved) && (i < 0 || cmp.Or(b.Groups[0].Scores[i].Rescores, b.Groups[0].Scores[i].Tally) != best.Number) {

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -16,7 +18,7 @@ const (
 	maxSkewMs     = 3_000
 )
 
-var finalPanel = ledger.FinalPanel(challenges[0])
+var finalPanel = form.FinalPanel(challenges[0])
 
 func (k kind) setTimes(spec *wire.ChallengeSpec, nowMs int64) {
 	if !k.timed {
@@ -61,7 +63,7 @@ func (w *world) timekeepersAct() {
 		w.send(parcel{entry: w.Shortlist(challenges[0], []string{pick(w, teams...), pick(w, teams...)}[w.rand.IntN(2):]...)})
 	}
 	if team := pick(w, teams...); w.agenda.Tallies > 0 && !w.healed() && w.chance(30) {
-		revision := ledger.EntrantOf(ledgertest.Must(w.view.TeamNamed(team)), challenges[0]).GetRevision()
+		revision := state.EntrantOf(ledgertest.Must(w.view.TeamNamed(team)), challenges[0]).GetRevision()
 		w.send(parcel{entry: w.Choose(team, 1+w.rand.Uint64N(w.agenda.Tallies), revision+1)})
 	}
 }
@@ -74,7 +76,7 @@ func (w *world) checkOnTime(s *submission, t *wire.Tally) {
 
 func (w *world) checkFinalist(t *wire.Tally) {
 	w.require(w.nowMs+maxSkewMs > w.spec(t.Panel).ClosesMs, "the finalist %d began before the close", t.Number)
-	if team := ledgertest.Must(w.view.TeamNamed(t.Team)); t.Entered != ledger.EntrantOf(team, challenges[0]).Latest {
+	if team := ledgertest.Must(w.view.TeamNamed(t.Team)); t.Entered != state.EntrantOf(team, challenges[0]).Latest {
 		w.events["finalists that were not the latest"]++
 	}
 }
@@ -114,5 +116,5 @@ func (w *world) finalistCanBeSealed(number uint64) bool {
 			left++
 		}
 	}
-	return left >= ledger.MinHospitals
+	return left >= form.MinHospitals
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -176,7 +177,7 @@ func coinOf(t *wire.Tally) []byte {
 }
 
 // sharing is that of the first key, which every challenge here has.
-func (w *world) sharing() uint32 { return ledger.Sharing(ledgertest.Must(w.view.Key(1))) }
+func (w *world) sharing() uint32 { return form.Sharing(ledgertest.Must(w.view.Key(1))) }
 
 func (w *world) tally(number uint64) *wire.Tally { return ledgertest.Must(w.view.Tally(number)) }
 

@@ -9,7 +9,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -130,7 +132,7 @@ func (r *reuse) enrol() (entries [][]byte) {
 			if r.chance(3) {
 				records-- // a subset
 			}
-			if ledger.HasFinal(challenge.Spec) {
+			if form.HasFinal(challenge.Spec) {
 				entries = append(entries, r.EnrolFinal(hospital, name, records))
 			}
 			entries = append(entries, r.Enrol(hospital, name, records, 0))
@@ -181,11 +183,11 @@ func (r *reuse) checkReuse() {
 	finals := map[string]bool{}
 	for number := uint64(1); number <= r.agenda.Tallies; number++ {
 		t := r.tally(number)
-		panel, challenge := ledgertest.Must(r.view.Panel(t.Panel)), ledger.ChallengeOf(t.Panel)
+		panel, challenge := ledgertest.Must(r.view.Panel(t.Panel)), form.ChallengeOf(t.Panel)
 		switch {
 		case t.Seal == nil:
 			leftNoCohort := r.revoked && strings.Contains(ledgertest.Must(r.view.Status(t)).Held, "without its revoked hospitals")
-			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || (r.revoked && ledger.WasGivenUp(t)), "tally %d has no cohort, though every hospital that it asks has reported: %s", number, ledgertest.Must(r.view.Status(t)).Held)
+			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || (r.revoked && state.WasGivenUp(t)), "tally %d has no cohort, though every hospital that it asks has reported: %s", number, ledgertest.Must(r.view.Status(t)).Held)
 			r.events["tallies with no cohort"]++
 			continue
 		case t.Entered != 0:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -14,7 +15,7 @@ const (
 	roundCost = 50_000_000
 )
 
-var trainingPanel = ledger.TrainingPanel(joint)
+var trainingPanel = form.TrainingPanel(joint)
 
 func policyOf(rounds uint64, teams ...string) *wire.Policy {
 	return &wire.Policy{Teams: teams, Budget: rounds * roundCost}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // A twin is the rule against subtraction as docs/reference/rules.md words it, by brute force. It shares no code with package cohort,
@@ -39,7 +39,7 @@ func (t twin) records(s seats) uint64 {
 // hides reports whether s has K seats, of which none holds more than so many parts of the records.
 func (t twin) hides(s seats, parts, of uint64) bool {
 	total, largest := t.weigh(s)
-	return bits.OnesCount64(uint64(s)) >= ledger.MinHospitals && of*largest <= parts*total
+	return bits.OnesCount64(uint64(s)) >= form.MinHospitals && of*largest <= parts*total
 }
 
 // covers returns the most records that a cohort without the absent can hold, with no new patch.
@@ -101,7 +101,7 @@ func TestNeitherTheRuleNorItsTwinLeavesOutSetsThatOverlap(t *testing.T) {
 	if most := twin(records).covers(history, seatsOf(absent)); most != 100 {
 		t.Errorf("the twin covers %d records", most)
 	}
-	chosen, _, err := cohort.Rule{K: ledger.MinHospitals, Records: records}.Choose(history, func(seat int) bool { return !slices.Contains(absent, seat) })
+	chosen, _, err := cohort.Rule{K: form.MinHospitals, Records: records}.Choose(history, func(seat int) bool { return !slices.Contains(absent, seat) })
 	if want := slices.Concat(history.Cells[2:]...); err != nil || !slices.Equal(chosen, want) {
 		t.Errorf("the rule chooses %v: %v", chosen, err)
 	}

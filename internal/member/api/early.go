@@ -37,7 +37,7 @@ func (api publicAPI) GetExpected(ctx context.Context, request *wire.EarlyRequest
 		if err != nil {
 			return nil, err
 		}
-		return receipt.ReadExpected(v, request.Tally, &wire.Seal{Cohort: cohort, Reports: make([][]byte, len(cohort))})
+		return receipt.ReadExpected(v.View, request.Tally, &wire.Seal{Cohort: cohort, Reports: make([][]byte, len(cohort))})
 	})
 	return &wire.Expected{StateProof: stateProof, Cohort: cohort}, err
 }
@@ -79,10 +79,10 @@ func (api publicAPI) GetEarlyReceipt(ctx context.Context, request *wire.EarlyReq
 	r := &wire.Receipt{Tally: request.Tally}
 	stateProof, t, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, t *wire.Tally) (*receipt.Records, error) {
 		if t.Result != nil || decryption == nil {
-			return receipt.Read(v, t.Number)
+			return receipt.Read(v.View, t.Number)
 		}
 		r.Plaintext = &wire.Plaintext{Counts: decryption.Counts, Coin: decryption.Coin}
-		return receipt.ReadSealed(v, t.Number, r.Plaintext)
+		return receipt.ReadSealed(v.View, t.Number, r.Plaintext)
 	})
 	r.StateProof = stateProof
 	switch {
@@ -122,7 +122,7 @@ func (api publicAPI) proveEarly(ctx context.Context, number uint64, read func(*l
 		if err != nil {
 			return err
 		}
-		size, err := receipt.PanelBytes(v, t)
+		size, err := receipt.PanelBytes(v.View, t)
 		if err != nil {
 			return err
 		}

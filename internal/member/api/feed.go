@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -46,9 +47,9 @@ func (f *feeds) close(hospital string) {
 // dutyFeed is what one stream has told a hospital.
 type dutyFeed struct {
 	hospital string
-	roster   uint32                    // the stream has carried the handovers up to this epoch
-	record   *wire.Hospital            // as gist gives it
-	owed     map[uint64]ledger.Attempt // for each tally, the width to which its noise has been raised, or 0
+	roster   uint32                  // the stream has carried the handovers up to this epoch
+	record   *wire.Hospital          // as gist gives it
+	owed     map[uint64]form.Attempt // for each tally, the width to which its noise has been raised, or 0
 	window   uint64
 	sent     time.Time
 	next     time.Time // when to look again, even if the record stays as it is
@@ -67,11 +68,11 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	if record.Revoked {
 		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
 	}
-	owed, heldBack := map[uint64]ledger.Attempt{}, false
+	owed, heldBack := map[uint64]form.Attempt{}, false
 	for _, duty := range record.Duties {
-		attempts := map[uint64]ledger.Attempt{}
+		attempts := map[uint64]form.Attempt{}
 		for _, widened := range duty.Widened {
-			attempts[widened.Tally] = ledger.AttemptOf(widened)
+			attempts[widened.Tally] = form.AttemptOf(widened)
 		}
 		for _, number := range duty.Owed {
 			heldBack = heldBack || number > f.window
@@ -108,7 +109,7 @@ func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) (*wire.Hospital, 
 		f.signOfLifeMs = math.MaxUint32
 	}
 	for ; f.duties < len(record.Duties); f.duties++ {
-		challenge, err := v.Challenge(ledger.ChallengeOf(record.Duties[f.duties].Panel))
+		challenge, err := v.Challenge(form.ChallengeOf(record.Duties[f.duties].Panel))
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/inbox"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
@@ -135,7 +136,7 @@ func sizesOf(procedure string) callSizes {
 	case wireconnect.PublicServiceSubmitProcedure, wireconnect.PeerServiceRelayProcedure:
 		return callSizes{request: link.MaxRequest}
 	case wireconnect.PublicServicePutPartProcedure:
-		return callSizes{request: link.UploadPartBytes + ledger.MaxEntryBytes}
+		return callSizes{request: link.UploadPartBytes + form.MaxEntryBytes}
 	case wireconnect.PublicServiceUploadProcedure:
 		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
 		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
@@ -144,7 +145,7 @@ func sizesOf(procedure string) callSizes {
 	case wireconnect.PublicServiceAskProcedure:
 		return callSizes{request: inbox.MaxBytes}
 	case wireconnect.PublicServicePostProcedure:
-		return callSizes{request: ledger.MaxEntryBytes}
+		return callSizes{request: form.MaxEntryBytes}
 	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure, wireconnect.RecoveryServiceMendProcedure:
 		return callSizes{request: recovery.MaxIntroductionBytes}
 	case wireconnect.RecoveryServiceRemindProcedure:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // A member with an archive moves the evidence of closed challenges there. Reads try the data folder first and
@@ -44,7 +45,7 @@ func (k *Keeper) volumeOf(ref Ref) (name string) {
 		if err != nil || t.Job != nil || (t.Result == nil && t.Dropped == nil) {
 			return err
 		}
-		submission, err := ledger.SubmissionOf(t)
+		submission, err := form.SubmissionOf(t)
 		if err != nil {
 			return err
 		}

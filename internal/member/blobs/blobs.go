@@ -28,7 +28,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -320,7 +320,7 @@ func (k *Keeper) Keep(ctx context.Context, refs ...Ref) error {
 
 // ModelOf is [Keeper.Get] for the model of a tally.
 func (k *Keeper) ModelOf(ctx context.Context, t *wire.Tally) ([]byte, error) {
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -46,7 +47,7 @@ func (k *Keeper) discard(ctx context.Context) error {
 			if err != nil || t.Job != nil {
 				return nil, err
 			}
-			return ledger.SubmissionOf(t)
+			return form.SubmissionOf(t)
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -36,7 +36,7 @@ func (s *Scratch) Read() ([]byte, error) {
 
 // Lend gives use the model, which it must not keep. One that is too large for the heap is read by the page, as use comes to it.
 func (s *Scratch) Lend(use func(model []byte) error) error {
-	if s.ref.pulledBytes <= ledger.UsualModelBytes {
+	if s.ref.pulledBytes <= form.UsualModelBytes {
 		model, err := s.Read()
 		if err != nil {
 			return err

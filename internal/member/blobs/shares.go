@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -119,7 +120,7 @@ func (k *Keeper) remakeShares(ctx context.Context, t *wire.Tally) (*wire.ShareSe
 	if err := k.keep(ctx, SealedReports(t)...); err != nil {
 		return nil, err
 	}
-	terms, err := replica.Get(k.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	terms, err := replica.Get(k.Replica, func(v *ledger.View) (form.Terms, error) { return v.Terms(t) })
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +153,7 @@ func (k *Keeper) remakeShares(ctx context.Context, t *wire.Tally) (*wire.ShareSe
 		coinShares = append(coinShares, tally.SentShare{Member: r.member, Bytes: r.CoinShare})
 	}
 	if t.NoiseWidth != 0 {
-		toss := ledger.NoiseToss(k.Replica.Trust.ID, terms.Key, t)
+		toss := form.NoiseToss(k.Replica.Trust.ID, terms.Key, t)
 		checked, _ := toss.CheckShares(coinShares) // each has passed alone
 		_, set.CoinProof, err = toss.Combine(checked)
 		if err != nil {
@@ -179,21 +180,21 @@ func (k *Keeper) checkRemadeShare(t *wire.Tally, member uint32, remade *wire.Rem
 	if err != nil {
 		return err
 	}
-	share, err := ledger.VerifyShare(k.Replica.Trust.ID, k.Replica.Roster(), t, sum, remade.Share)
+	share, err := form.VerifyShare(k.Replica.Trust.ID, k.Replica.Roster(), t, sum, remade.Share)
 	if err != nil || share.Member != member {
 		return cmp.Or(err, errors.New("a member sent another's share"))
 	}
 	_, errs := sum.CheckShares([]tally.SentShare{share})
 	if errs[0] == nil && t.NoiseWidth != 0 {
-		_, errs = ledger.NoiseToss(k.Replica.Trust.ID, sum.Key(), t).CheckShares([]tally.SentShare{{Member: member, Bytes: remade.CoinShare}})
+		_, errs = form.NoiseToss(k.Replica.Trust.ID, sum.Key(), t).CheckShares([]tally.SentShare{{Member: member, Bytes: remade.CoinShare}})
 	}
 	return errs[0]
 }
 
 func (k *Keeper) quotedSum(t *wire.Tally, ciphertexts []byte) (*tally.Sum, error) {
-	terms, err := replica.Get(k.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	terms, err := replica.Get(k.Replica, func(v *ledger.View) (form.Terms, error) { return v.Terms(t) })
 	if err != nil {
 		return nil, err
 	}
-	return terms.Key.QuotedSum(ledger.SumContext(k.Replica.Trust.ID, t), ciphertexts, t.Result.Coin)
+	return terms.Key.QuotedSum(form.SumContext(k.Replica.Trust.ID, t), ciphertexts, t.Result.Coin)
 }

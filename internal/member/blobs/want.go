@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -102,7 +103,7 @@ func (k *Keeper) keepModel(ctx context.Context, t *wire.Tally, model []Ref) erro
 	if len(k.lacking(model)) == 0 {
 		return nil
 	}
-	if submission, err := ledger.SubmissionOf(t); err == nil && !submission.IsPulled() {
+	if submission, err := form.SubmissionOf(t); err == nil && !submission.IsPulled() {
 		size := cmp.Or(int64(submission.ModelBytes), wire.LargeModelBytes)
 		if err := k.modelRoom.Acquire(ctx, size); err != nil {
 			return err
@@ -135,7 +136,7 @@ func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, er
 	if err != nil || t.Job != nil {
 		return t, nil, reports, err
 	}
-	submission, err := ledger.SubmissionOf(t)
+	submission, err := form.SubmissionOf(t)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -81,9 +82,9 @@ func TestNoSizeOfEntryIsAlwaysPassedOver(t *testing.T) {
 	sized := func(name string, size int) []byte { return append([]byte(name+" "), make([]byte, size)...) }
 	var waiting [][]byte
 	for i := range 18 {
-		waiting = append(waiting, sized(fmt.Sprint("liar", i%9), ledger.MaxEntryBytes-100))
+		waiting = append(waiting, sized(fmt.Sprint("liar", i%9), form.MaxEntryBytes-100))
 	}
-	waiting = append(waiting, sized("large", ledger.MaxEntryBytes-10))
+	waiting = append(waiting, sized("large", form.MaxEntryBytes-10))
 	for i := range 10 {
 		waiting = append(waiting, fmt.Append(nil, "small ", i))
 	}

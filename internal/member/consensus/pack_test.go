@@ -6,19 +6,19 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestAPackHoldsWhatFits(t *testing.T) {
 	var large [][]byte
 	for range 20 {
-		entry := make([]byte, ledger.MaxEntryBytes)
+		entry := make([]byte, form.MaxEntryBytes)
 		rand.Read(entry)
 		large = append(large, entry)
 	}
 	small := slices.Repeat([][]byte{{1}}, 2*maxBlockEntries)
-	for want, entries := range map[int][][]byte{0: nil, newPacker(12).maxEntryBytes / ledger.MaxEntryBytes: large, maxBlockEntries: small} {
+	for want, entries := range map[int][][]byte{0: nil, newPacker(12).maxEntryBytes / form.MaxEntryBytes: large, maxBlockEntries: small} {
 		packed := newPacker(12).pack(entries)
 		got, err := newPacker(12).unpack(packed)
 		if err != nil || !slices.EqualFunc(got, entries[:want], bytes.Equal) || len(slices.Concat(packed...)) > maxBlockBytes*7/8 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -31,7 +32,7 @@ func TestAnEntryThatIsOrderedWhileItIsOfferedStopsNoMember(t *testing.T) {
 	<-machine.blocks // consensus now waits, and the test stands in for it
 
 	for i := 0; i < 500 && !t.Failed(); i++ {
-		entry := binary.BigEndian.AppendUint32(make([]byte, ledger.MaxEntryBytes-4), uint32(i))
+		entry := binary.BigEndian.AppendUint32(make([]byte, form.MaxEntryBytes-4), uint32(i))
 		var offering sync.WaitGroup
 		offering.Go(func() {
 			defer func() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -59,7 +60,7 @@ func TestARequestWithOneFlawIsRefused(t *testing.T) {
 		"sample that the request names":  func(p *parts) { p.sample = []byte("for no challenge") },
 		"sample's name must be one of":   func(p *parts) { p.withChallenge(9).request.GetChallenge().Sample.Name = "../member.toml" },
 		"name":                           func(p *parts) { p.request.Admit = nil },
-		"a challenge's terms may have 2": func(p *parts) { p.request.Contact = strings.Repeat("x", ledger.MaxEntryBytes) },
+		"a challenge's terms may have 2": func(p *parts) { p.request.Contact = strings.Repeat("x", form.MaxEntryBytes) },
 	} {
 		p := hospital()
 		spoil(p)
@@ -99,11 +100,11 @@ func TestACodeHoldsOneKeysRequest(t *testing.T) {
 func TestAMemberCrowdsOutOnlyItsOwnRequestsAndOldOnesMakeRoom(t *testing.T) {
 	in := lt.Must(Open(t.TempDir()))
 	put := func(inviter int, age time.Duration) error {
-		p := hospital().withChallenge(ledger.MaxSampleBytes)
+		p := hospital().withChallenge(form.MaxSampleBytes)
 		p.inviter, p.grant.ExpiresMs = members[inviter], time.Now().Add(-age).UnixMilli()
 		return in.Put(lt.Must(p.check()))
 	}
-	const fit = mostBytes/ledger.MaxSampleBytes - 1
+	const fit = mostBytes/form.MaxSampleBytes - 1
 	for i := range fit + 2 {
 		age := time.Duration(max(2-i, 0)) * (keptFor + time.Hour)
 		if err := put(0, age); err != nil {

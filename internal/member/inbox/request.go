@@ -8,13 +8,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
 	// MaxBytes bounds a request as it is sent: a motion, a sample and their envelope.
-	MaxBytes        = ledger.MaxEntryBytes + ledger.MaxSampleBytes + 4<<10
+	MaxBytes        = form.MaxEntryBytes + form.MaxSampleBytes + 4<<10
 	maxContactBytes = 200
 )
 
@@ -39,8 +40,8 @@ func Check(consortium []byte, roster *wire.Roster, sent *wire.AskRequest) (*Requ
 	if err != nil {
 		return nil, err
 	}
-	if len(sent.GetRequest().GetPayload()) > ledger.MaxEntryBytes {
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a challenge's terms may have %d bytes", ledger.MaxEntryBytes)
+	if len(sent.GetRequest().GetPayload()) > form.MaxEntryBytes {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a challenge's terms may have %d bytes", form.MaxEntryBytes)
 	}
 	asked, err := identity.Verify[wire.JoinRequest](consortium, sent.Request)
 	if err != nil {
@@ -49,7 +50,7 @@ func Check(consortium []byte, roster *wire.Roster, sent *wire.AskRequest) (*Requ
 	r := &Request{JoinRequest: asked, Key: sent.Request.Author, Inviter: inviter, Expires: time.UnixMilli(grant.ExpiresMs).UTC(), sent: sent}
 	key, sample := asked.GetHospital().GetKey(), asked.GetChallenge().GetSample()
 	if spec := asked.GetChallenge(); spec != nil {
-		key, err = spec.Organiser, ledger.CheckSpec(spec)
+		key, err = spec.Organiser, form.CheckSpec(spec)
 	} else {
 		err = identity.CheckCard(asked.GetHospital())
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	ledgerstate "github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -62,7 +63,7 @@ func (r *Replica) Prove(read func(*ledger.View) error) (*wire.StateProof, error)
 
 // Outline is [Replica.Prove] without what hospitals have enrolled, which is most of a receipt's state proof and is the same in the next.
 func (r *Replica) Outline(read func(*ledger.View) error) (*wire.StateProof, error) {
-	return r.prove(read, func(key string) bool { return ledger.EnrolledOn(key) != "" })
+	return r.prove(read, func(key string) bool { return ledgerstate.EnrolledOn(key) != "" })
 }
 
 func (r *Replica) prove(read func(*ledger.View) error, withholds func(key string) bool) (stateProof *wire.StateProof, err error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -91,7 +92,7 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 	if err != nil {
 		return err
 	}
-	panel, err := v.Panel(ledger.TestPanel(name))
+	panel, err := v.Panel(form.TestPanel(name))
 	if err != nil {
 		return err
 	}
@@ -131,7 +132,7 @@ func (k *Keeper) drop(name string, f followed) {
 // standsIn reports whether the rows that have been read would give the same scores in a later state.
 func (f followed) standsIn(v *ledger.View) bool {
 	challenge, _ := v.Challenge(f.spec.Name) // what cannot be read differs
-	panel, _ := v.Panel(ledger.TestPanel(f.spec.Name))
+	panel, _ := v.Panel(form.TestPanel(f.spec.Name))
 	return proto.Equal(challenge.GetSpec(), f.spec) && slices.EqualFunc(panel.GetSeats(), f.panel.Seats, func(a, b *wire.Seat) bool {
 		return a.Hospital == b.Hospital && a.Records == b.Records
 	})
@@ -143,7 +144,7 @@ func (f followed) rows() uint64 { return uint64(len(f.ranked.Scores) + len(f.las
 func (f followed) readUpTo(ctx context.Context, v *ledger.View, rows uint64) ([]*score.Score, error) {
 	scores := slices.Clip(f.last)
 	for n := f.rows(); n < rows; n++ {
-		s, err := board.ScoreIn(v, f.spec.Name, n, func(row *wire.Row) (*score.Score, error) { return score.ForRanking(f.spec, f.panel, row) }, scores)
+		s, err := board.ScoreIn(v.View, f.spec.Name, n, func(row *wire.Row) (*score.Score, error) { return score.ForRanking(f.spec, f.panel, row) }, scores)
 		if err != nil || ctx.Err() != nil {
 			return nil, errors.Join(err, ctx.Err())
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -63,9 +64,9 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	c.Accept(lt.Each([]uint32{1, 2, 3}, func(m uint32) []byte { return c.HandOver(m, change) })...)
 
 	// The hospital does all that an honest one does, with the other three members.
-	form := lt.Must(c.View().Form(c.Tally(number), "h0"))
-	results := lt.Must(set.Commit(t.Context(), form, admission.Proved, 1))
-	toss := lt.Must(form.Toss(ledger.Sharing(form.Key), results.Digest()))
+	f := lt.Must(c.View().Form(c.Tally(number), "h0"))
+	results := lt.Must(set.Commit(t.Context(), f, admission.Proved, 1))
+	toss := lt.Must(f.Toss(form.Sharing(f.Key), results.Digest()))
 	var answers []tally.SentShare
 	for _, member := range []uint32{1, 2, 4} {
 		answers = append(answers, tally.SentShare{Member: member, Bytes: c.CoinAnswer(number, 0, member, results.Digest()).Share})
@@ -73,13 +74,13 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	shares, _ := toss.CheckShares(answers)
 	sample, coinProof, err := toss.Combine(shares)
 	lt.Must(0, err)
-	proved := lt.Must(tallyprover.SeededReport(form.Key, lt.Must(form.Statement()), results.Counts, c.Anchors(number, 0), [32]byte{2}))
+	proved := lt.Must(tallyprover.SeededReport(f.Key, lt.Must(f.Statement()), results.Counts, c.Anchors(number, 0), [32]byte{2}))
 	inference := lt.Must(results.Prove(t.Context(), sample, [32]byte{2}, 1))
-	report := &wire.Report{Tally: number, TallyId: form.Tally.Id, Proved: proved, Inference: inference, Coin: &wire.Coin{Sharing: ledger.Sharing(form.Key), Proof: coinProof}}
-	blob := form.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin)
+	report := &wire.Report{Tally: number, TallyId: f.Tally.Id, Proved: proved, Inference: inference, Coin: &wire.Coin{Sharing: form.Sharing(f.Key), Proof: coinProof}}
+	blob := f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin)
 
-	enrolled := lt.Must(proving.NewCache().Features(form, func() ([]byte, error) { return set.FeatureCommitments(), nil }))
-	if err := proving.Check([]proving.Sent{{Form: form, Model: admission.Proved, Features: enrolled, Report: report, Row: lt.Must(form.Sent(report, enrolment.Key))}})[0].Inference; err != nil {
+	enrolled := lt.Must(proving.NewCache().Features(f, func() ([]byte, error) { return set.FeatureCommitments(), nil }))
+	if err := proving.Check([]proving.Sent{{Form: f, Model: admission.Proved, Features: enrolled, Report: report, Row: lt.Must(f.Sent(report, enrolment.Key))}})[0].Inference; err != nil {
 		t.Fatal("the report should be good for a member that is current: ", err)
 	}
 
@@ -97,7 +98,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	r.Await("its accusation", func() bool { return r.accuses(number, wire.Role_ROLE_HOSPITAL, 0) })
 	c.Block(c.Vouch(liar, &wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: number, Seat: 0, Hash: wire.Hash(blob)}}}))
 	if lie, err := c.View().Lie(1); err == nil {
-		duty := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), ledger.TestPanel(spec.Name))
+		duty := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), form.TestPanel(spec.Name))
 		t.Errorf("with one liar of four joining in, the ledger records for good that %s %s; it is barred: %t", lie.Liar.Name, ledger.DescribeLie(lie), duty.Barred)
 	}
 }

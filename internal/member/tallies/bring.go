@@ -14,7 +14,7 @@ import (
 // No member passes it to another, and a block holds one copy. If that proposer is dead or leaves it out, the next one brings it.
 
 const (
-	// mostBrought commitments take three quarters of [ledger.MaxEntryBytes] at most.
+	// mostBrought commitments take three quarters of [form.MaxEntryBytes] at most.
 	mostBrought = 1000
 	// mostOverdue is small, since every member would post the same ones, and just when blocks are slow.
 	mostOverdue = 8

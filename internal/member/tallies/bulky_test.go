@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -60,7 +61,7 @@ func TestABacklogOfSmallerForestsHoldsOnlySoMuchOutsideTheLargeRoom(t *testing.T
 			w.inference.models.add(tally.Id, &model)
 			// These tallies name no file, so the way to the large room ends in an error.
 			tally.Submission = &wire.Signed{Payload: []byte{0xff}}
-			if _, release, err := w.modelFor(t.Context(), &arrival{form: &ledger.Form{Tally: tally}}); err == nil {
+			if _, release, err := w.modelFor(t.Context(), &arrival{form: &form.Form{Tally: tally}}); err == nil {
 				releases = append(releases, release)
 			} else if !w.inference.models.needsLargeRoom(tally) {
 				t.Fatal(err)
@@ -84,7 +85,7 @@ func TestOneTeamsBacklogSendsNoOtherTeamsModelToTheLargeRoom(t *testing.T) {
 		tally := &wire.Tally{Id: fmt.Append(nil, tallies), Team: team, Proof: admission.Due(), Submission: &wire.Signed{Payload: []byte{0xff}}}
 		model := *admission.Proved
 		w.inference.models.add(tally.Id, &model)
-		_, _, err := w.modelFor(t.Context(), &arrival{form: &ledger.Form{Tally: tally}})
+		_, _, err := w.modelFor(t.Context(), &arrival{form: &form.Form{Tally: tally}})
 		return err == nil
 	}
 	small := deepForest(1)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,7 +20,7 @@ func TestGroupsStopWaitingOnceTheyHoldHalfOfTheCredit(t *testing.T) {
 			t.Fatalf("the first group stopped waiting with only %d reports held", i)
 		}
 		d := &tallyState{panel: []*wire.Seat{{Hospital: "quick"}, {Hospital: "busy"}}, absent: make([]bool, 2), grouped: map[uint32]bool{}}
-		if g, _ := w.joinGroup(d, &arrival{form: &ledger.Form{Tally: new(wire.Tally), Enrolment: new(wire.Enrolment)}}); first == nil {
+		if g, _ := w.joinGroup(d, &arrival{form: &form.Form{Tally: new(wire.Tally), Enrolment: new(wire.Enrolment)}}); first == nil {
 			first = g
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -41,9 +42,9 @@ const diskWarningEvery = time.Minute
 // which it takes to be as large as its own, and for what is left of the training jobs.
 func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 	spec := request.Challenge.Spec
-	layout := ledger.Layout(spec)
+	layout := form.Layout(spec)
 	if request.Submission.Bins.GetPair() {
-		layout = ledger.PairLayout(spec)
+		layout = form.PairLayout(spec)
 	}
 	report := (layout.BeforeLanes() + layout.Lanes + layout.AfterLanes()) * ciphertextBytes
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
@@ -54,7 +55,7 @@ func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 		if err != nil {
 			return 0, err
 		}
-		panel, err := v.Panel(ledger.TestPanel(spec.Name))
+		panel, err := v.Panel(form.TestPanel(spec.Name))
 		return (len(agenda.Collecting) + 1) * len(panel.GetSeats()), err
 	})
 	if err != nil {
@@ -73,7 +74,7 @@ func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 // CheckDiskForJob refuses a new training job that this member would not vouch for.
 func (w *Worker) CheckDiskForJob(spec *wire.JobSpec) error {
 	bytes, err := replica.Get(w.Replica, func(v *ledger.View) (uint64, error) {
-		panel, err := v.Panel(ledger.TrainingPanel(spec.Challenge))
+		panel, err := v.Panel(form.TrainingPanel(spec.Challenge))
 		if err != nil {
 			return 0, err
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -46,7 +47,7 @@ func (w *Worker) AwaitVouched(ctx context.Context, number uint64, held uint32) (
 func (w *Worker) AwaitPlaintext(ctx context.Context, number uint64) (*wire.Decryption, error) {
 	var from *shelf
 	err := w.awaitTally(ctx, number, func(t *wire.Tally, d *tallyState) (done bool, changed <-chan struct{}) {
-		if d != nil && ledger.IsFixedAtSeal(t) {
+		if d != nil && state.IsFixedAtSeal(t) {
 			done, changed = d.decrypted.Get()
 		}
 		if done {

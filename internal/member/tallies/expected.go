@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -13,7 +14,7 @@ import (
 
 // absentSeats returns, for each seat, whether the ledger has stopped waiting for it.
 func absentSeats(v *ledger.View, panel string, seats []*wire.Seat) ([]bool, error) {
-	challenge, err := v.Challenge(ledger.ChallengeOf(panel))
+	challenge, err := v.Challenge(form.ChallengeOf(panel))
 	if err != nil {
 		return nil, err
 	}

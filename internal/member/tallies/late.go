@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -78,5 +79,5 @@ func (w *Worker) mayAccuse(a *arrival) bool {
 	ended := cmp.Or(t.Result.GetAt(), t.Dropped)
 	isRecent := ended == nil || head.TimeMs-ended.TimeMs <= accusesWithin.Milliseconds()
 	return isRecent && ledger.TakesAccusations(t) &&
-		ledger.AttemptOf(a.report) == ledger.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.GenerationToName())
+		form.AttemptOf(a.report) == form.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.GenerationToName())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -214,7 +215,7 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda, queue []uint64) (ma
 			if t.Rescores == 0 && t.Job == nil {
 				q = queuer{t.Panel, t.Team}
 			}
-			submission, _ := ledger.SubmissionOf(t) // a round of training has none
+			submission, _ := form.SubmissionOf(t) // a round of training has none
 			isBulky = submission.GetModelBytes() > wire.BulkyModelBytes
 		}
 		if isBulky {
@@ -263,7 +264,7 @@ func findStuck(v *ledger.View, agenda *wire.Agenda, queue []uint64) (map[uint64]
 		if err != nil {
 			return nil, err
 		}
-		if _, atWork := slices.BinarySearch(queue, number); claimants >= ledger.MinHospitals || (lapsed && !atWork) {
+		if _, atWork := slices.BinarySearch(queue, number); claimants >= form.MinHospitals || (lapsed && !atWork) {
 			stuck[number] = true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -63,7 +64,7 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 func TestAStarvedMemberHoldsNoSmallModelBehindBulkyOnes(t *testing.T) {
 	c := membertest.Backlog(1)
 	first := lt.Must(c.View().Tally(1))
-	challenge := ledger.ChallengeOf(first.Panel)
+	challenge := form.ChallengeOf(first.Panel)
 	for i := range byte(2 * leastWindow) {
 		bulky := &wire.Submission{Challenge: challenge, Model: wire.Hash([]byte{i}), ModelBytes: wire.BulkyModelBytes + 1, Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs)}
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Key(first.Team).Sign(c.Trust.ID, bulky)}}, ClockMs: c.At.TimeMs})...)

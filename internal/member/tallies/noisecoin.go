@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/coin/coinprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -24,7 +24,7 @@ type noiseCoin struct {
 
 // startToss sends this member's share of the coin. The tally is sealed, so every hospital's noise is fixed.
 func (o *decrypter) startToss(key *tally.Key) *noiseCoin {
-	c := &noiseCoin{toss: ledger.NoiseToss(o.trust.ID, key, o.t), good: map[uint32]*coin.Share{}}
+	c := &noiseCoin{toss: form.NoiseToss(o.trust.ID, key, o.t), good: map[uint32]*coin.Share{}}
 	share, err := o.coinShare(key, c.toss)
 	if err != nil {
 		return c // sendShare says why, and the others' shares are enough

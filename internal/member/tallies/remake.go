@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -33,9 +34,9 @@ func (w *Worker) RemakeShare(ctx context.Context, number uint64) (*wire.RemadeSh
 		if err != nil {
 			return nil, err
 		}
-		remade := &wire.RemadeShare{Share: ledger.SignShare(w.trust.ID, w.key, t, sum, proved), Sum: sum.Bytes()}
+		remade := &wire.RemadeShare{Share: form.SignShare(w.trust.ID, w.key, t, sum, proved), Sum: sum.Bytes()}
 		if t.NoiseWidth != 0 {
-			remade.CoinShare, err = w.coinShare(sum.Key(), ledger.NoiseToss(w.trust.ID, sum.Key(), t))
+			remade.CoinShare, err = w.coinShare(sum.Key(), form.NoiseToss(w.trust.ID, sum.Key(), t))
 		}
 		return remade, err
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -23,12 +24,12 @@ func TestAnEmptyDiskGivesNoHospitalASecondCoin(t *testing.T) {
 	offer := &wire.OfferRef{Submission: c.Submission("ada", "sepsis", "a", ledger.Day(c.At.TimeMs)), Proof: &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 1, MostRecords: 100}}
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	before.CatchUp()
-	form := lt.Must(c.View().Form(c.Tally(number), "h0"))
+	f := lt.Must(c.View().Form(c.Tally(number), "h0"))
 
 	// The hospital asks member 0, the liar, and one other honest member, who has not been asked before.
 	coinFor := func(results string, member0 rig, other uint32) (coin.Value, error) {
 		digest := wire.Hash([]byte(results))
-		signed, err := member0.askForCoin("h0", form.Commit(c.Key("h0"), digest))
+		signed, err := member0.askForCoin("h0", f.Commit(c.Key("h0"), digest))
 		if err != nil {
 			return coin.Value{}, err
 		}
@@ -37,10 +38,10 @@ func TestAnEmptyDiskGivesNoHospitalASecondCoin(t *testing.T) {
 		for _, member := range []uint32{other, liar} {
 			answers = append(answers, tally.SentShare{Member: member, Bytes: lt.Must(identity.Verify[wire.CoinAnswer](c.Trust.ID, c.BlockAnswer(number, 0, member).CoinAnswer)).Share})
 		}
-		toss := lt.Must(form.BlockToss(ledger.Sharing(form.Key), answer.Root))
+		toss := lt.Must(f.BlockToss(form.Sharing(f.Key), answer.Root))
 		shares, _ := toss.CheckShares(answers)
 		value, _, err := toss.Combine(shares)
-		return form.SampleCoin(&wire.Coin{InBlock: true}, lt.Must(value, err), digest), nil
+		return f.SampleCoin(&wire.Coin{InBlock: true}, lt.Must(value, err), digest), nil
 	}
 	first, err := coinFor("some lies", before, 1)
 	lt.Must(0, err)

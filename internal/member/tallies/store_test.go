@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -22,7 +22,7 @@ func TestAGroupWaitsOnlyForHospitalsThatAreSending(t *testing.T) {
 			return d
 		}
 		closes := func(d *tallyState, seat uint32) bool {
-			g, _ := w.joinGroup(d, &arrival{form: &ledger.Form{Tally: new(wire.Tally), Enrolment: &wire.Enrolment{Seat: seat}}})
+			g, _ := w.joinGroup(d, &arrival{form: &form.Form{Tally: new(wire.Tally), Enrolment: &wire.Enrolment{Seat: seat}}})
 			return wait.Closed(g.closed)
 		}
 		if !closes(newTally(3), 0) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -46,7 +47,7 @@ func (w *Worker) withSum(ctx context.Context, d *tallyState, t *wire.Tally, use 
 		d.settled(seat, blobs.Hash(t.Seal.Reports[i])) // which can take minutes, so no room is held for it
 	}
 	useSum := func() error {
-		sum, err := d.sealedSum(ledger.SumContext(w.trust.ID, t))
+		sum, err := d.sealedSum(form.SumContext(w.trust.ID, t))
 		if err != nil {
 			return err
 		}
@@ -90,7 +91,7 @@ func (d *tallyState) sealedSum(sumContext []byte) (*tally.Sum, error) {
 // when t was published. Any noise has yet to be added to it.
 func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
 	d := w.tallyStates.find(t.Number)
-	if d == nil || d.attempt != ledger.AttemptOf(t) {
+	if d == nil || d.attempt != form.AttemptOf(t) {
 		if err := w.totals.again.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -108,7 +109,7 @@ func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err
 	if err != nil {
 		return nil, err
 	}
-	terms, err := replica.Get(w.Replica, func(v *ledger.View) (ledger.Terms, error) { return v.Terms(t) })
+	terms, err := replica.Get(w.Replica, func(v *ledger.View) (form.Terms, error) { return v.Terms(t) })
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -22,12 +23,12 @@ type tallyState struct {
 	tallyRef
 	owner   fair.Owner // of its memory and its turns
 	key     *tally.Key
-	attempt ledger.Attempt // of every report that it holds
-	width   uint32         // of the noise in every report that it holds
-	counts  int            // how many the tally decrypts
-	centred bool           // they are likely to be near half their bounds
-	panel   []*wire.Seat   // as it was when this state began; only its hospitals' names are read
-	absent  []bool         // by seat: the ledger had stopped waiting for it by then
+	attempt form.Attempt // of every report that it holds
+	width   uint32       // of the noise in every report that it holds
+	counts  int          // how many the tally decrypts
+	centred bool         // they are likely to be near half their bounds
+	panel   []*wire.Seat // as it was when this state began; only its hospitals' names are read
+	absent  []bool       // by seat: the ledger had stopped waiting for it by then
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -107,7 +108,7 @@ var errWidened = errors.New("the tally's noise has been widened meanwhile")
 // tallyStateFor returns the state of a tally, and starts one if there is none. If the tally has asked for its reports again,
 // it ends the old state with its running sum and its checks, so that no sum ever holds reports of two attempts.
 func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, error) {
-	if d := w.tallyStates.find(t.Number); d != nil && d.attempt == ledger.AttemptOf(t) {
+	if d := w.tallyStates.find(t.Number); d != nil && d.attempt == form.AttemptOf(t) {
 		return d, nil
 	}
 	d, err := newTallyState(v, t)
@@ -162,8 +163,8 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		panel: panel.Seats, absent: absent, forgotten: make([]bool, len(panel.Seats)),
 
 		tallyRef:    tallyRef{t.Number, t.Id},
-		owner:       fair.Owner{ledger.ChallengeOf(t.Panel), t.Team},
-		attempt:     ledger.AttemptOf(t),
+		owner:       fair.Owner{form.ChallengeOf(t.Panel), t.Team},
+		attempt:     form.AttemptOf(t),
 		width:       t.NoiseWidth,
 		key:         terms.Key,
 		counts:      terms.Decrypted,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -39,7 +40,7 @@ func newTosses() *tosses {
 }
 
 // locate returns where the first commitment of a form's hospital is, or nil if it is under no root.
-func (t *tosses) locate(v *ledger.View, form *ledger.Form) (*inclusion, error) {
+func (t *tosses) locate(v *ledger.View, form *form.Form) (*inclusion, error) {
 	block, err := v.BlockOf(form)
 	if block == nil {
 		return nil, err
@@ -57,26 +58,26 @@ func (t *tosses) locate(v *ledger.View, form *ledger.Form) (*inclusion, error) {
 }
 
 // shareOfBlock returns this member's signed share of a block's toss, under the key of a form. No two keys have a sharing in common.
-func (w *Worker) shareOfBlock(form *ledger.Form, root []byte) (*wire.Signed, error) {
-	name := underRoot{[wire.HashSize]byte(root), uint64(ledger.Sharing(form.Key))}
+func (w *Worker) shareOfBlock(f *form.Form, root []byte) (*wire.Signed, error) {
+	name := underRoot{[wire.HashSize]byte(root), uint64(form.Sharing(f.Key))}
 	w.tosses.signing.Lock()
 	defer w.tosses.signing.Unlock()
 	if share, known := w.tosses.shares.Get(name); known {
 		return share, nil
 	}
-	share, err := w.signCoinShare(form, form.AnswerBlock, root)
+	share, err := w.signCoinShare(f, ledger.AnswerBlock, root)
 	if err == nil {
 		w.tosses.shares.Add(name, share)
 	}
 	return share, err
 }
 
-func (w *Worker) signCoinShare(form *ledger.Form, answerFor func(*tally.KeyShare, []byte) (*wire.CoinAnswer, error), name []byte) (*wire.Signed, error) {
-	keyShare, err := w.keyholder.keyShare(ledger.Sharing(form.Key))
+func (w *Worker) signCoinShare(f *form.Form, answerFor func(*form.Form, *tally.KeyShare, []byte) (*wire.CoinAnswer, error), name []byte) (*wire.Signed, error) {
+	keyShare, err := w.keyholder.keyShare(form.Sharing(f.Key))
 	if err != nil {
 		return nil, err
 	}
-	answer, err := answerFor(keyShare, name)
+	answer, err := answerFor(f, keyShare, name)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -24,9 +25,9 @@ import (
 
 const (
 	// uploadBytes bounds the disk that all uploads take. Each counts as openUploadBytes at least, which bounds their number.
-	uploadBytes, openUploadBytes = 4 * ledger.MaxModelBytes, 4 << 20
+	uploadBytes, openUploadBytes = 4 * form.MaxModelBytes, 4 << 20
 	// teamsUploadBytes bounds the sizes that one team's uploads state. Each counts as leastOfTeams at least.
-	teamsUploadBytes, leastOfTeams = 2 * ledger.MaxModelBytes, 32 << 20
+	teamsUploadBytes, leastOfTeams = 2 * form.MaxModelBytes, 32 << 20
 	// An upload that is not used for uploadLife is discarded. After abandonedAfter it gives way to others of its team.
 	uploadLife, abandonedAfter = 15 * time.Minute, 30 * time.Second
 	// partPatience is how long a call waits for the parts before it, while none comes.

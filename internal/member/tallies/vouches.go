@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -63,7 +64,7 @@ func (v *vouches) add(part *wire.Vouch) *batchHandle {
 	size := proto.Size(part)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.queue) == 0 || v.queue[len(v.queue)-1].bytes+size > ledger.MaxEntryBytes/2 {
+	if len(v.queue) == 0 || v.queue[len(v.queue)-1].bytes+size > form.MaxEntryBytes/2 {
 		v.queue = append(v.queue, &batchHandle{vouch: new(wire.Vouch), left: steps.Time("gather_vouch"), ended: make(chan struct{})})
 	}
 	t := v.queue[len(v.queue)-1]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -24,7 +25,7 @@ func TestTheQueueOfAWidePanelIsShorterAndNoOneTeamFillsIt(t *testing.T) {
 	agenda := func() *wire.Agenda { return lt.Must(c.View().Agenda()) }
 	submitQuota := func(team string) (saved bool) {
 		lt.Must(0, l.follow(c.View(), agenda()))
-		if link.RetryAfter(l.roomFor(ledger.TestPanel("sepsis"), team)) > 0 {
+		if link.RetryAfter(l.roomFor(form.TestPanel("sepsis"), team)) > 0 {
 			return false
 		}
 		day, offers := ledger.Day(c.At.TimeMs), &wire.Vouch{ClockMs: c.At.TimeMs}
@@ -46,11 +47,11 @@ func TestTheQueueOfAWidePanelIsShorterAndNoOneTeamFillsIt(t *testing.T) {
 	if n := len(agenda().Collecting); n != 260 {
 		t.Errorf("%d tallies are collecting", n)
 	}
-	if err := l.roomFor(ledger.TestPanel("stroke"), "ada"); err != nil {
+	if err := l.roomFor(form.TestPanel("stroke"), "ada"); err != nil {
 		t.Errorf("another challenge: %v", err)
 	}
 	lt.Must(0, l.follow(c.View(), &wire.Agenda{Tallies: agenda().Tallies}))
-	if err := l.roomFor(ledger.TestPanel("sepsis"), "ada"); err != nil {
+	if err := l.roomFor(form.TestPanel("sepsis"), "ada"); err != nil {
 		t.Errorf("once the queue is gone: %v", err)
 	}
 }
@@ -79,12 +80,12 @@ func TestAFewTeamsModelsThatNeverFinishShutNoOtherOutOfAWidePanel(t *testing.T) 
 	l := new(load)
 	roomFor := func(team string) error {
 		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
-		return l.roomFor(ledger.TestPanel("sepsis"), team)
+		return l.roomFor(form.TestPanel("sepsis"), team)
 	}
 	for _, team := range teams[1:] {
 		submitQuota(team)
 	}
-	for seat := range uint32(ledger.MinHospitals) {
+	for seat := range uint32(form.MinHospitals) {
 		if roomFor("ada") == nil {
 			t.Errorf("the claims of %d hospitals lift the bound", seat)
 		}
@@ -97,7 +98,7 @@ func TestAFewTeamsModelsThatNeverFinishShutNoOtherOutOfAWidePanel(t *testing.T) 
 		c.BlockAt(c.At.TimeMs+24*3_600_000, 0)
 		submitQuota(teams[1])
 	}
-	for seat := range uint32(ledger.MinHospitals) {
+	for seat := range uint32(form.MinHospitals) {
 		claimAll(seat)
 	}
 	if roomFor(teams[1]) == nil {
@@ -134,7 +135,7 @@ func TestModelsThatOneHospitalNeverFinishesShutNoOtherOutOfAWidePanel(t *testing
 	roomForAda := func() error {
 		l := new(load)
 		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
-		return l.roomFor(ledger.TestPanel("sepsis"), "ada")
+		return l.roomFor(form.TestPanel("sepsis"), "ada")
 	}
 
 	submitQuotas(teams[1])

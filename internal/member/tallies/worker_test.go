@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -289,7 +290,7 @@ func TestAShareIsMadeAgainOnlyForAPublishedTally(t *testing.T) {
 	r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Decryptions: []*wire.Decryption{r.Decryption(number)}})...)
 	r.CatchUp()
 	remade, sum := lt.Must(r.RemakeShare(t.Context(), number)), r.Sum(number)
-	share := lt.Must(ledger.VerifyShare(r.Trust.ID, r.Roster(), r.Tally(number), sum, remade.Share))
+	share := lt.Must(form.VerifyShare(r.Trust.ID, r.Roster(), r.Tally(number), sum, remade.Share))
 	if _, errs := sum.CheckShares([]tally.SentShare{share}); errs[0] != nil {
 		t.Error(errs[0])
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -47,17 +48,17 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 	if err != nil {
 		return nil, orNotFound(err, missing)
 	}
-	spec, panel := admitted.Spec, ledger.TestPanel(name)
+	spec, panel := admitted.Spec, form.TestPanel(name)
 	c := &summary{
 		ChallengeSpec: spec, Phase: ledger.PhaseOf(admitted), Opens: whenSet(spec.OpensMs), Closes: whenSet(spec.ClosesMs),
-		tables: target.Tables(spec.Targets), Teams: admitted.Teams, HasFinal: ledger.HasFinal(spec), Final: final,
+		tables: target.Tables(spec.Targets), Teams: admitted.Teams, HasFinal: form.HasFinal(spec), Final: final,
 	}
 	c.Ranking, c.Approvers = &c.headline()[0], admitted.Approvers
 	for _, at := range admitted.Amended {
 		c.Amended = append(c.Amended, whenSet(at.TimeMs))
 	}
 	if final {
-		panel = ledger.FinalPanel(name)
+		panel = form.FinalPanel(name)
 		if !c.HasFinal {
 			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
 		}
@@ -141,7 +142,7 @@ func (c *summary) Revoked() []string { return ledger.RevokedHospitals(c.panel) }
 
 // NeedsEveryone reports whether every score waits for every hospital.
 func (c *summary) NeedsEveryone() bool {
-	return ledger.NeedsEveryHospital(c.ChallengeSpec, len(c.Hospitals))
+	return form.NeedsEveryHospital(c.ChallengeSpec, len(c.Hospitals))
 }
 
 // Heading is the challenge's title, or its name if it has none.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -48,7 +49,7 @@ func (s *Site) export(f format) func(*visit, *summary) (*response, error) {
 		})
 		name := ledger.BoardName(c.Name, c.Final)
 		// It also holds the ranking that it began with, which the site may let go meanwhile.
-		memory := packerBytes + bytesPerCount*ledger.Layout(ledger.InPhase(c.ChallengeSpec, c.Final)).Published() + board.RowBytes*len(b.Scores)
+		memory := packerBytes + bytesPerCount*form.Layout(form.InPhase(c.ChallengeSpec, c.Final)).Published() + board.RowBytes*len(b.Scores)
 		return inPieces(f.mediaType, fmt.Sprint(name, f.extension, b.Height), memory, pieces).savedAs(strings.ReplaceAll(name, "/", "-") + f.extension), nil
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
 
@@ -23,7 +24,7 @@ type job struct {
 func jobOf(status *ledger.JobStatus) job {
 	record := status.Job
 	j := job{
-		JobStatus: status, Rounds: max(record.Finished, 1) - 1, Started: time.UnixMilli(record.Started.TimeMs), Stopped: ledger.WhyStopped(record),
+		JobStatus: status, Rounds: max(record.Finished, 1) - 1, Started: time.UnixMilli(record.Started.TimeMs), Stopped: state.WhyStopped(record),
 		Model: strings.ToLower(strings.TrimPrefix(record.Spec.Architecture.String(), "ARCHITECTURE_")),
 	}
 	if !status.Plan.Exact() {

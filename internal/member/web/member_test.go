@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/html"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -139,7 +140,7 @@ func (m *member) publish(hospitals uint32, counts func(number uint64) []uint64, 
 		for seat := range hospitals {
 			reports.Reports = append(reports.Reports, ledgertest.MadeUp(number, seat, ""))
 		}
-		sharing := ledger.Sharing(ledgertest.Must(m.View().Terms(m.Tally(number))).Key)
+		sharing := form.Sharing(ledgertest.Must(m.View().Terms(m.Tally(number))).Key)
 		decryptions.Decryptions = append(decryptions.Decryptions, &wire.Decryption{Tally: number, Counts: counts(number), ShareSet: wire.Hash(nil), Sharing: sharing})
 	}
 	m.Accept(m.Vouches(m.Quorum(), reports)...)

@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -59,7 +60,7 @@ func functions() template.FuncMap {
 		"size":       size,
 		"visible":    visible,
 		"when":       when,
-		"width":      ledger.RecordWidth,
+		"width":      form.RecordWidth,
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -75,7 +75,7 @@ func TestTheVerifierIsGivenTheCountsBehindANoisyPage(t *testing.T) {
 // The sizes run from where noise withholds sensitivity, through where it only just does, to where it is given.
 func TestAPageWithNoiseHasOneSensitivityOrNone(t *testing.T) {
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, 0)}, RankBy: "accuracy", MinHospitals: 5, Noise: &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 200, ScoresPerTeam: 15}}
-	width := ledger.SizeNoise(spec, 1).Width
+	width := form.SizeNoise(spec, 1).Width
 	sigma, mean := uint64(width.Sigma(1)), uint64(width.Mean())
 	var withheld, given int
 	for unit := sigma; unit < 20*sigma; unit += sigma / 2 {

@@ -87,7 +87,7 @@ func appendScores(scores []*score.Score, v *ledger.View, c *summary) ([]*score.S
 		return s, err
 	}
 	for n := uint64(len(scores)); n < c.Scores; n++ {
-		next, err := board.ScoreIn(v.Fresh(), ledger.BoardName(c.Name, c.Final), n, titled, scores)
+		next, err := board.ScoreIn(v.Fresh().View, ledger.BoardName(c.Name, c.Final), n, titled, scores)
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +99,7 @@ func appendScores(scores []*score.Score, v *ledger.View, c *summary) ([]*score.S
 // scoreFor reads the row of one of the board's scores again, with [score.Of] or [score.Overall].
 func (b *standings) scoreFor(v *ledger.View, c *summary, ranked *score.Score, of func(*wire.ChallengeSpec, *wire.Panel, *wire.Row) (*score.Score, error)) (*score.Score, error) {
 	whole := func(row *wire.Row) (*score.Score, error) { return of(c.ChallengeSpec, c.panel, row) }
-	return board.ScoreIn(v, ledger.BoardName(c.Name, c.Final), uint64(slices.Index(b.Scores, ranked)), whole, nil)
+	return board.ScoreIn(v.View, ledger.BoardName(c.Name, c.Final), uint64(slices.Index(b.Scores, ranked)), whole, nil)
 }
 
 // hasReplaced reports whether a cohort had scores, and second scores have replaced them all.

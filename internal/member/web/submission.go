@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -42,7 +43,7 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	if err != nil {
 		return nil, err
 	}
-	row, err := ledger.RowOf(t)
+	row, err := state.RowOf(t)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -134,7 +135,7 @@ func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
 		if admitted.Withdrawn {
 			continue
 		}
-		entered, err := v.Tally(ledger.Entered(entrant))
+		entered, err := v.Tally(state.Entered(entrant))
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -25,7 +25,7 @@ func leader(spec *wire.ChallengeSpec, scores []*score.Score) *score.Score {
 	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 && !s.IsPair() }) {
 		return nil
 	}
-	return leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
+	return leadOf(scores, time.Duration(form.LastingMs(spec))*time.Millisecond)
 }
 
 // Settled returns the board with the group of these hospitals first. They are what [ledger.View.SettledCohort] gives.

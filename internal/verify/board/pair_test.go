@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -21,13 +21,13 @@ func TestAPairChangesNothingElseOnABoard(t *testing.T) {
 	spec := &wire.ChallengeSpec{
 		Targets: []*wire.Target{target.Numbered(2, 4)}, RankBy: "accuracy", MinHospitals: 5, Noise: &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 3, ScoresPerTeam: 10},
 	}
-	panel, width := &wire.Panel{Seats: []*wire.Seat{{Hospital: "h0", Records: 20_000}}}, ledger.SizeNoise(spec, 1).Width
+	panel, width := &wire.Panel{Seats: []*wire.Seat{{Hospital: "h0", Records: 20_000}}}, form.SizeNoise(spec, 1).Width
 	scoreOf := func(team string, version uint32, bins *wire.Bins, right uint64, isProved bool) *score.Score {
 		row := &wire.Row{Team: team, Figures: version, Cohort: []uint32{0}, Bins: bins, NoiseWidth: uint32(width)}
 		for _, count := range []uint64{right, 0, 0, 10_000 - right, 10_000 - right, 0, 0, right} {
 			row.Counts = append(row.Counts, width.Mean()+count)
 		}
-		for _, own := range lt.Must(ledger.LayoutWith(spec, bins)).SumWidths(width) {
+		for _, own := range lt.Must(form.LayoutWith(spec, bins)).SumWidths(width) {
 			row.Counts = append(row.Counts, own.Mean())
 		}
 		s := lt.Must(score.Of(spec, panel, row))
@@ -78,11 +78,11 @@ func TestEveryKindOfRowFillsEveryColumnOfTheCSV(t *testing.T) {
 
 // evenScore has as many records in each cell of each table.
 func evenScore(spec *wire.ChallengeSpec, bins *wire.Bins) *score.Score {
-	layout := lt.Must(ledger.LayoutWith(spec, bins))
+	layout := lt.Must(form.LayoutWith(spec, bins))
 	row := &wire.Row{Team: "ada", Figures: version.Figures.Newest(), Cohort: []uint32{0}, Bins: bins}
 	row.Counts = slices.Repeat([]uint64{100_000}, layout.Decrypted())
 	if spec.Noise != nil {
-		width := ledger.SizeNoise(spec, 1).Width
+		width := form.SizeNoise(spec, 1).Width
 		row.NoiseWidth = uint32(width)
 		row.Counts = nil
 		for _, own := range layout.NoiseWidths(layout.Width(row.NoiseWidth)) {

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -22,7 +22,7 @@ func TestEmptyBinsThatWidenTheNoiseGainATeamNothing(t *testing.T) {
 	panel := &wire.Panel{Seats: []*wire.Seat{{Records: 20_000}}}
 	for _, by := range []string{"auroc", "average_precision"} {
 		spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, bins)}, RankBy: by, MinHospitals: 5, Noise: &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 200, ScoresPerTeam: tries}}
-		width := ledger.SizeNoise(spec, 1).Width
+		width := form.SizeNoise(spec, 1).Width
 		scoreOf := func(places [4]int, sigma float64) *score.Score {
 			row := &wire.Row{Figures: 2, Cohort: []uint32{0}, Bins: binning.Between(binningtest.Equal(bins).Edges...), NoiseWidth: uint32(width)}
 			for range 2 * bins {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -13,7 +13,7 @@ import (
 const RowBytes = 2 << 10
 
 // ScoreIn returns the score in a row of a board. It shares its list of hospitals with the last of the earlier ones, if that is the same.
-func ScoreIn(v *ledger.View, board string, n uint64, of func(*wire.Row) (*score.Score, error), earlier []*score.Score) (*score.Score, error) {
+func ScoreIn(v *state.View, board string, n uint64, of func(*wire.Row) (*score.Score, error), earlier []*score.Score) (*score.Score, error) {
 	encoded, err := v.EncodedRow(board, n)
 	if err != nil {
 		return nil, err

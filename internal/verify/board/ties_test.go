@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -25,7 +25,7 @@ func summedBrier(r *rand.Rand, team string, brier float64) *score.Score {
 	for cell := range 16 {
 		row.Counts = append(row.Counts, uint64(math.Round([]float64{700, 300}[cell/8]+float64(width.Mean())+width.Sigma(1)*r.NormFloat64())))
 	}
-	row.Counts = append(row.Counts, uint64(brier*records*10_000)+ledger.Layout(spec).SumWidths(width)[0].Mean())
+	row.Counts = append(row.Counts, uint64(brier*records*10_000)+form.Layout(spec).SumWidths(width)[0].Mean())
 	return lt.Must(score.Of(spec, &wire.Panel{Seats: []*wire.Seat{{Records: records}}}, row))
 }
 

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -101,7 +101,7 @@ func drawnRow(r *rand.Rand, spec *wire.ChallengeSpec, records int) *wire.Row {
 			kinds, classes, risks = append(kinds, kind), append(classes, class), append(risks, risk)
 		}
 	}
-	layout := lt.Must(ledger.LayoutWith(spec, row.Bins))
+	layout := lt.Must(form.LayoutWith(spec, row.Bins))
 	row.Counts = lt.Must(layout.Count(kinds, classes, risks))
 	if spec.Noise != nil {
 		width := privacy.Width(1<<(1+r.IntN(7)) - 1)

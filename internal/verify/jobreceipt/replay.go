@@ -15,8 +15,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/export"
 	v1 "github.com/tallyboard/tallyboard/internal/eval/export/v1"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -77,7 +77,7 @@ func (t *Trained) CheckFile(name string, model []byte) error {
 // Every error is a [*receipt.Failure]. It is for one goroutine.
 type Replay struct {
 	rounds *receipt.Verifier
-	*ledger.JobStatus
+	*state.Training
 	roster uint32 // the epoch of those who signed the head
 	round  uint32
 	state  training.State
@@ -104,15 +104,15 @@ func (r *Replay) readHead(trust *identity.Trust, data []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	at, state, err := checkpoint.NewVerifier(trust).Standalone(head.StateProof)
+	at, stored, err := checkpoint.NewVerifier(trust).Standalone(head.StateProof)
 	if err != nil {
 		return "", err
 	}
-	r.JobStatus, err = ledger.NewView(at, state).JobStatus(head.Job)
+	r.Training, err = state.NewView(at, stored).Training(head.Job)
 	if err != nil {
 		return "", err
 	}
-	if !bytes.Equal(r.Job.Id, head.Job) || !bytes.Equal(head.Job, ledger.JobID(trust.ID, r.Job.Author, r.Job.Spec)) || r.Starter.Card.GetName() != r.Job.Team {
+	if !bytes.Equal(r.Job.Id, head.Job) || !bytes.Equal(head.Job, state.JobID(trust.ID, r.Job.Author, r.Job.Spec)) || r.Starter.Card.GetName() != r.Job.Team {
 		return "", errors.New("the job's id is not that of its team and its terms")
 	}
 	r.roster = at.Roster
@@ -132,12 +132,12 @@ func (r *Replay) Next() (tally uint64, more bool) {
 }
 
 // NextID returns the id that that tally must have.
-func (r *Replay) NextID() []byte { return ledger.RoundID(r.Job.Id, r.round, r.state.Weights) }
+func (r *Replay) NextID() []byte { return state.RoundID(r.Job.Id, r.round, r.state.Weights) }
 
 // Round checks the next round's receipt in full, and takes its sum into the weights.
 // After an error it can be called again, with another.
 func (r *Replay) Round(data []byte) error {
-	checked, err := r.rounds.VerifyRound(data, r.roster, r.JobStatus, r.round, r.state.Weights)
+	checked, err := r.rounds.VerifyRound(data, r.roster, r.Training, r.round, r.state.Weights)
 	if failed, ok := errors.AsType[*receipt.Failure](err); ok {
 		return r.fail(fmt.Sprintf("round %d, %s", r.round, failed.Step), failed.Err)
 	}
@@ -165,13 +165,13 @@ func (r *Replay) Finish() (*Trained, error) {
 	if _, more := r.Next(); more || !slices.Equal(r.state.Weights, job.Weights) {
 		return nil, r.fail("weights", errors.New("the rounds do not lead to the weights on the ledger"))
 	}
-	model, divisor := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights), 1.0
+	model, divisor := export.ONNX(r.Plan, r.Spec, r.state.Weights), 1.0
 	if job.IntegerModels <= 1 {
-		model, divisor = v1.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
+		model, divisor = v1.ONNX(r.Plan, r.Spec, r.state.Weights)
 	}
 	t := &Trained{
 		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
-		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: ledger.WhyStopped(job), Parameters: r.Plan.Parameters,
+		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: state.WhyStopped(job), Parameters: r.Plan.Parameters,
 		Delta: job.Spec.Delta, Model: model, ModelHash: hex.EncodeToString(wire.Hash(model)), Weights: r.state.Weights,
 		Hospitals: []string{}, NotProved: NotProved,
 	}
@@ -187,14 +187,14 @@ func (r *Replay) Finish() (*Trained, error) {
 	if !r.Plan.Exact() {
 		t.Epsilon = new(privacy.Epsilon(r.Plan.Cost(), job.Spec.Delta))
 	}
-	for number, seat := range r.Latest.Panel.Seats {
+	for number, seat := range r.Panel.Seats {
 		if r.seats[uint32(number)] {
 			t.Hospitals, t.Records = append(t.Hospitals, seat.Hospital), t.Records+seat.Records
 		}
 	}
 	t.Steps = append(r.passed,
 		receipt.Step{Name: "rounds", Detail: fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum, with the signs of any noise picked by the members' coin",
-			t.Rounds, r.Latest.Spec.MinHospitals)},
+			t.Rounds, r.Spec.MinHospitals)},
 		receipt.Step{Name: "weights", Detail: "the first weights follow from the lots that hospitals drew in round 0, and each step from them was computed again here"},
 		receipt.Step{Name: "model", Detail: "the model file was written here " + written + ", and has the SHA-256 " + t.ModelHash},
 	)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -75,7 +75,7 @@ func (c *check) inference() (string, error) {
 		}
 	}
 	claim := "that its counts are exactly the integer model's results on every record that it enrolled"
-	if sampling := ledger.SamplingOfScore(c.Tally); ledger.IsSampled(sampling) {
+	if sampling := form.SamplingOfScore(c.Tally); form.IsSampled(sampling) {
 		claim = fmt.Sprintf("that its counts are the totals of results to which it had committed, and that those are the integer model's on a sample of at least one record in %d, drawn by the members' coin", sampling.Stride)
 	}
 	quorumsWord := "a quorum of members vouched for each hospital's proof " + claim + ". "
@@ -86,7 +86,7 @@ func (c *check) inference() (string, error) {
 		return "", errors.New("the tally says in one place that inference is proved, and in another that it is not")
 	case c.Tally.Proof != nil && !boundCovers(c.Tally.Sampling):
 		return "", errors.New("the tally's strides are not ones that the ledger's rule can give, so the score's bound would not hold")
-	case !proto.Equal(c.Tally.Seal.Sampling, ledger.SamplingOfCohort(c.spec, c.panel, c.Tally, c.Tally.Seal.Cohort)):
+	case !proto.Equal(c.Tally.Seal.Sampling, form.SamplingOfCohort(c.spec, c.panel, c.Tally, c.Tally.Seal.Cohort)):
 		return "", errors.New("the seal does not state the longest strides in its cohort, so the score's bound would not hold")
 	case c.Tally.Proof == nil && c.spec.Inference == wire.Inference_INFERENCE_REQUIRED:
 		return "", errors.New("the challenge requires proofs of inference, and this score has none")

@@ -4,26 +4,27 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // noise checks the score's charge on the privacy budget. Earlier steps checked the noise's bounds and its coin.
 func (c *check) noise() (string, error) {
 	t, seal := c.Tally, c.Tally.Seal
-	if err := ledger.CheckWidth(c.spec, t.NoiseWidth); err != nil {
+	if err := form.CheckWidth(c.spec, t.NoiseWidth); err != nil {
 		return "", err
 	}
 	if c.spec.Noise == nil {
 		return "", nil
 	}
-	if seal.Cost != ledger.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost {
+	if seal.Cost != form.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost {
 		return "", errors.New("the score was not charged what its noise and its cohort cost")
 	}
-	if seal.Spent > ledger.OwnBudget(c.spec.Noise) || seal.Cost > ledger.MostForOneScore(c.spec.Noise) {
+	if seal.Spent > form.OwnBudget(c.spec.Noise) || seal.Cost > form.MostForOneScore(c.spec.Noise) {
 		return "", errors.New("the score has too little noise for the privacy budget")
 	}
-	row, err := ledger.RowOf(t)
+	row, err := state.RowOf(t)
 	if err != nil {
 		return "", err
 	}

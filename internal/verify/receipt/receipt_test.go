@@ -249,7 +249,7 @@ func FuzzVerify(f *testing.F) {
 		data, key := patched(wire.Encode(good)), keys[int(which)%len(keys)]
 		if key != "" {
 			c.ForgeBytes(key, patched)
-			r := &wire.Receipt{Tally: 1, StateProof: c.StateProof(func(v *ledger.View) { receipt.Read(v, 1) }), Reports: good.Reports, Shares: good.Shares}
+			r := &wire.Receipt{Tally: 1, StateProof: c.StateProof(func(v *ledger.View) { receipt.Read(v.View, 1) }), Reports: good.Reports, Shares: good.Shares}
 			data = wire.Encode(r)
 		}
 		proved, err := receipt.NewVerifier(c.Trust).Verify(data)

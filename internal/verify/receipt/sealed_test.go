@@ -84,7 +84,7 @@ func TestAReceiptAtTheSealTakesNothingOnTrust(t *testing.T) {
 }
 
 func expect(c consortium, seal *wire.Seal) *wire.StateProof {
-	return c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadExpected(v, 1, seal) })
+	return c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadExpected(v.View, 1, seal) })
 }
 
 func TestReportsThatComeLateAreCheckedAheadToo(t *testing.T) {

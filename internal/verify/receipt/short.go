@@ -3,7 +3,7 @@ package receipt
 import (
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // ShortNotProved is what a short receipt adds to [NotProved].
@@ -21,7 +21,7 @@ func (c *check) quotedSum() (_ string, err error) {
 	if err := c.stream.end(); err != nil {
 		return "", err
 	}
-	c.sum, err = c.key.QuotedSum(ledger.SumContext(c.trust.ID, c.Tally), c.shareSet.GetSum(), c.Tally.Result.Coin)
+	c.sum, err = c.key.QuotedSum(form.SumContext(c.trust.ID, c.Tally), c.shareSet.GetSum(), c.Tally.Result.Coin)
 	if err != nil {
 		return "", err
 	}

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -22,8 +22,8 @@ type part struct {
 var (
 	tallyPart      = part{number: 1}
 	shortPart      = part{number: 2}
-	stateProofPart = part{3, ledger.MaxPanelBytes + 32<<20}
-	plaintextPart  = part{4, ledger.MaxEntryBytes}
+	stateProofPart = part{3, form.MaxPanelBytes + 32<<20}
+	plaintextPart  = part{4, form.MaxEntryBytes}
 	reportPart     = part{5, wire.MaxReportBytes}
 	sharesPart     = part{6, 64 << 20}
 )

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -60,7 +60,7 @@ func populationOf(k cohortKind, noise trialNoise, isPair bool, size int) *popula
 		Targets: slices.Repeat([]*wire.Target{k.target}, 1+int(oneIf(k.twice))), Noise: noise.terms,
 		Groupings: []*wire.Grouping{{Values: []string{"most", "few"}}}, MinSubgroupRecords: 1, MinHospitals: trialHospitals,
 	}}
-	if ledger.Layout(p.spec).Validate() != nil || (isPair && target.TypeOf(k.target) != target.Categorical && k.target.ErrorScale == nil && k.target.Mask == nil) {
+	if form.Layout(p.spec).Validate() != nil || (isPair && target.TypeOf(k.target) != target.Categorical && k.target.ErrorScale == nil && k.target.Mask == nil) {
 		return nil
 	}
 	p.spec.RankBy = target.Tables(p.spec.Targets)[0].Rankings()[0]
@@ -71,10 +71,10 @@ func populationOf(k cohortKind, noise trialNoise, isPair bool, size int) *popula
 	}
 	p.bins = p.fit(p.spec, 0)
 	if isPair {
-		p.bins = p.fit(ledger.InPair(p.spec), 0)
-		p.bins.Pair, p.bins.Second = true, p.fit(ledger.InPair(p.spec), 1)
+		p.bins = p.fit(form.InPair(p.spec), 0)
+		p.bins.Pair, p.bins.Second = true, p.fit(form.InPair(p.spec), 1)
 	}
-	p.layout = must(ledger.LayoutWith(p.spec, p.bins))
+	p.layout = must(form.LayoutWith(p.spec, p.bins))
 	p.count()
 	return p
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -19,7 +19,7 @@ func TestTheEpsilonSpentByAFirstScoreHoldsAtTheStatedDelta(t *testing.T) {
 		delta := c.delta
 		budget, _ := privacy.Budget(8, delta)
 		spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, MinHospitals: 5, Noise: &wire.Noise{Budget: budget, Delta: delta, Teams: 3, ScoresPerTeam: c.scores}}
-		width := ledger.SizeNoise(spec, 5).Width
+		width := form.SizeNoise(spec, 5).Width
 		epsilon := score.BudgetOf(spec, width.Cost(1, 5)).EpsilonSpent
 
 		// The noise of the four other hospitals is 16 uniform integers. A replaced record moves two counts by 1.

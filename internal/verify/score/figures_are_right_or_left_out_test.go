@@ -4,9 +4,9 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -31,8 +31,8 @@ func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 	const records, positives = 500_000, 2_500
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, MinHospitals: 5, RankBy: "balanced_accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(records)
-	width := ledger.SizeNoise(spec, 40).Width
-	bins := binning.Fit(ledger.Layout(spec).Tables[0], true, []float32{0.001, 0.002, 0.003})
+	width := form.SizeNoise(spec, 40).Width
+	bins := binning.Fit(form.Layout(spec).Tables[0], true, []float32{0.001, 0.002, 0.003})
 
 	const tries = 100
 	above, silent, example := 0, 0, (*Score)(nil)
@@ -66,7 +66,7 @@ func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 func TestASubmissionWithoutBinsIsRefusedOrGetsItsAUROC(t *testing.T) {
 	const each, separation = 20_000, 1.4657 // between the classes, in standard deviations: an AUROC of 0.85
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, Lanes: 1, RankBy: "auroc"}
-	layout, err := ledger.LayoutWith(spec, nil)
+	layout, err := form.LayoutWith(spec, nil)
 	if err != nil {
 		return
 	}
@@ -104,7 +104,7 @@ func TestTheBoundOfASampleAllowsForEveryTryOnTheBoard(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if allowed := ledger.PromisedScores(spec.Noise); uint64(s.Proof.Tries) < allowed {
+	if allowed := form.PromisedScores(spec.Noise); uint64(s.Proof.Tries) < allowed {
 		t.Errorf("the bound of %d records is for %d tries, and the challenge allows %d", s.Proof.Misreported, s.Proof.Tries, allowed)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -15,7 +15,7 @@ func TestTheIntervalOfHD95EndsAtItsCap(t *testing.T) {
 	const records, steps, most = 50, 10_000, 10
 	mask := &wire.Mask{Regions: []*wire.Region{{Name: "core"}}, Hd95Cap: most}
 	spec := &wire.ChallengeSpec{RankBy: "dice", Targets: []*wire.Target{{Mask: mask, Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: steps, Parts: 1}}}}
-	layout := ledger.Layout(spec)
+	layout := form.Layout(spec)
 	layout.Integers = slices.Repeat([]uint32{steps}, layout.TotalsInPart()*records)
 	clear(layout.Integers[:layout.TotalsInPart()])
 	cells := records * len(layout.Tables)

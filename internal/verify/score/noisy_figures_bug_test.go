@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
@@ -22,7 +22,7 @@ const scoresOfOneTeam = 600
 
 // noisyScore adds every hospital's honest noise to true counts, as the ledger sizes it.
 func noisyScore(t *testing.T, s *study, team string, bins *wire.Bins, counts []uint64) *score.Score {
-	width := ledger.SizeNoise(s.spec, hospitals).Width
+	width := form.SizeNoise(s.spec, hospitals).Width
 	row := &wire.Row{Figures: 2, Team: team, NoiseWidth: uint32(width), Bins: bins, Counts: slices.Clone(counts)}
 	for seat := range uint32(hospitals) {
 		var seed [32]byte

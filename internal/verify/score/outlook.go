@@ -5,7 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,7 +39,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	case sample == 0 || sample >= records:
 		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report." + EncoderWords(spec)}
 	}
-	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec, 1)
+	sampling, tries := form.SamplingFor(spec, records, sample), triesIn(spec, 1)
 	shareAt := func(stride uint32) float64 {
 		return float64(inference.Bound(int(stride), 1, 0, uint64(tries))) / float64(records)
 	}
@@ -60,7 +60,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 		o.Words += fmt.Sprintf(" For a class that is a tenth of the records, sensitivity and AUROC could move by %.3f, and for a hundredth by %.2f.", min(10*o.Misreported, 1), min(100*o.Misreported, 1))
 	}
 	o.Words += EncoderWords(spec)
-	if ledger.HasFinal(spec) {
+	if form.HasFinal(spec) {
 		o.Words += " The final is exact wherever its proofs fit."
 	}
 	if o.Misreported > tolerableOfAll {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -35,9 +35,9 @@ func TestAWideNetworkGetsTheWholeSample(t *testing.T) {
 	}
 	const records = 100_000
 	spec := defaultTerms(t, 0)
-	for name, due := range map[string]*wire.Sampling{"score": ledger.SamplingFor(spec, records, uint64(spec.ProofSample)), "final": {Stride: 1, RareStride: 1}} {
+	for name, due := range map[string]*wire.Sampling{"score": form.SamplingFor(spec, records, uint64(spec.ProofSample)), "final": {Stride: 1, RareStride: 1}} {
 		tally := &wire.Tally{Sampling: due, Proof: &wire.ProofDue{MostRecords: 1900}}
-		if got := ledger.SamplingOfSeat(spec, tally, records); got.Stride != due.Stride {
+		if got := form.SamplingOfSeat(spec, tally, records); got.Stride != due.Stride {
 			t.Errorf("a %s proves one record in %d, and not one in %d", name, got.Stride, due.Stride)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -80,13 +80,13 @@ func PrivacyOf(spec *wire.ChallengeSpec, row *wire.Row) Privacy {
 		return Privacy{Kind: ExactCounts}
 	}
 	p := Privacy{
-		Kind: NoisyCounts, Sigma: ledger.WidthOf(spec, row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
+		Kind: NoisyCounts, Sigma: form.WidthOf(spec, row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
 		Width: row.NoiseWidth, Study: spec.Noise.Study, Coin: hex.EncodeToString(row.Coin),
 	}
 	if !row.Bins.GetPair() {
 		return p
 	}
-	layout := ledger.PairLayout(spec)
+	layout := form.PairLayout(spec)
 	for _, width := range layout.NoiseWidths(p.Noise())[:layout.Noised()-len(layout.Sums())] {
 		if width > max(p.widest, p.Noise()) {
 			p.widest = width

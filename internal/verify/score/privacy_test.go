@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -51,7 +51,7 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 			}
 			risks[i] = float32(1 / (1 + math.Exp(-mean(class)-separation*s.random.NormFloat64())))
 		}
-		s.given = binning.Fit(ledger.Layout(s.spec).Tables[0], true, risks)
+		s.given = binning.Fit(form.Layout(s.spec).Tables[0], true, risks)
 	} else { // the team supplies bins that are equal in log odds
 		placeholders, _ := binning.New(s.spec.Targets[0], nil)
 		s.given = binning.Between(placeholders.Edges...)
@@ -95,7 +95,7 @@ func (s *study) population() metrics.Metrics {
 
 // draw returns a score with noise, and the exact counts of its patients. Their numbers in each cell are binomial, by the normal approximation.
 func (s *study) draw(t *testing.T) (*score.Score, []uint64) {
-	width := ledger.SizeNoise(s.spec, hospitals).Width
+	width := form.SizeNoise(s.spec, hospitals).Width
 	row := &wire.Row{Figures: 2, NoiseWidth: uint32(width), Bins: s.given}
 	left, shareLeft := float64(hospitals*s.panel.Seats[0].Records), 1.0
 	for _, share := range s.shares {
@@ -129,7 +129,7 @@ func TestErrorAndCoverageAtFullSize(t *testing.T) {
 		for _, ownBins := range []bool{false, true} {
 			s := newStudy(t, 2_000_000, 0.2, separation, ownBins)
 			if !ownBins { // without bins of its own, a submission is refused
-				if _, err := ledger.LayoutWith(s.spec, nil); err == nil {
+				if _, err := form.LayoutWith(s.spec, nil); err == nil {
 					t.Error("a submission with no bins is taken")
 				}
 				continue

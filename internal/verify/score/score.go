@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -95,7 +95,7 @@ func withErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, grou
 }
 
 func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
-	layout, err := ledger.LayoutOfRow(spec, row)
+	layout, err := form.LayoutOfRow(spec, row)
 	if err != nil {
 		return nil, fmt.Errorf("tally %d: %w", row.Tally, err)
 	}
@@ -120,7 +120,7 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 
 // describe fills in all but the bins and the results.
 func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
-	if !ledger.IsDate(row.SavedMs) || !ledger.IsDate(row.PublishedMs) {
+	if !form.IsDate(row.SavedMs) || !form.IsDate(row.PublishedMs) {
 		return nil, fmt.Errorf("tally %d is not dated between the years 1970 and 9999", row.Tally)
 	}
 	s := &Score{

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -22,7 +22,7 @@ const withdrawals, withdrawingHospitals = 10, 5
 
 // scoreWithout returns the score of some records, less some, where the noise happens to be 0.
 func scoreWithout(spec *wire.ChallengeSpec, bins *wire.Bins, kinds []int, outcomes []uint16, withdrawn []int) *score.Score {
-	layout := lt.Must(ledger.LayoutWith(spec, bins))
+	layout := lt.Must(form.LayoutWith(spec, bins))
 	layout.Withdrawn = withdrawn
 	layout.Integers = slices.Repeat([]uint32{3000}, layout.TotalsInPart()*len(kinds)/len(layout.Tables))
 	all := layout
@@ -46,7 +46,7 @@ func specWithWithdrawals(target challenge.Target) (*wire.ChallengeSpec, *wire.Bi
 	spec := lt.Must((&challenge.File{Name: "c", OrganiserKey: strings.Repeat("11", 32), Features: []string{"x"}, Targets: []challenge.Target{target},
 		Noise: &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: 20, Withdrawals: withdrawals}}).Spec())
 	bins := new(wire.Bins)
-	for _, own := range lt.Must(ledger.LayoutWith(spec, binning.Waived())).Binning {
+	for _, own := range lt.Must(form.LayoutWith(spec, binning.Waived())).Binning {
 		if own != nil {
 			bins.Edges, bins.Risks = append(bins.Edges, own.Edges...), append(bins.Risks, own.Risks...)
 		}
@@ -59,7 +59,7 @@ func specWithWithdrawals(target challenge.Target) (*wire.ChallengeSpec, *wire.Bi
 
 // drawOutcomes returns records of which about so many are beyond the first row, and a model of some skill.
 func drawOutcomes(r *rand.Rand, spec *wire.ChallengeSpec, records int, beyondFirst, skill float64) (kinds []int, outcomes []uint16) {
-	tables := ledger.Layout(spec).Tables
+	tables := form.Layout(spec).Tables
 	for range records {
 		for _, table := range tables {
 			row := 0
@@ -86,7 +86,7 @@ func TestNoChoiceOfWithdrawalsMovesAFigureBeyondWhatTheScoreStates(t *testing.T)
 		{Label: "y", Grid: []float32{0, 1, 2, 3, 4, 5, 6, 7, 8}, Bins: new(uint32(8))},
 	} {
 		spec, bins := specWithWithdrawals(target)
-		tables := len(ledger.Layout(spec).Tables)
+		tables := len(form.Layout(spec).Tables)
 		for range 40 {
 			kinds, outcomes := drawOutcomes(r, spec, 10_000, []float64{0.05, 0.5, 0.9}[r.IntN(3)], 0.7*r.Float64())
 			truth, like := scoreWithout(spec, bins, kinds, outcomes, nil), r.IntN(10_000)

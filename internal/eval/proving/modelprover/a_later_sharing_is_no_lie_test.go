@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,10 +37,10 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 
 	// Seat 0 enrols real records.
 	c.Pass(lt.ChallengeMotion(spec), c.HospitalMotion("h0"))
-	set, panel := world.TestSet(0, 0), ledger.TestPanel("sepsis")
+	set, panel := world.TestSet(0, 0), form.TestPanel("sepsis")
 	e := &wire.Enrolment{Key: c.Key("h0").Public(), Commitment: wire.Hash(nil), Records: uint64(set.Len())}
 	testSet := lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, e, lt.Must(challenge.Integers(spec, set)), set.Labels, [32]byte{2}, 1))
-	statement, classes := lt.Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)), lt.Must(ledger.Layout(spec).EnrolmentCounts(set.Labels))
+	statement, classes := lt.Must(form.EnrolmentStatement(c.Trust.ID, panel, spec, e)), lt.Must(form.Layout(spec).EnrolmentCounts(set.Labels))
 	key := lt.Must(c.View().Key(1))
 	c.Accept(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Enrol{Enrol: &wire.Enrol{
 		Panel: panel, Commitment: e.Commitment, Records: e.Records,
@@ -56,20 +57,20 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	behind := c.Clone()
 	c.Change(&wire.Change{Threshold: 3})
 
-	form := lt.Must(c.View().Form(c.Tally(1), "h0"))
-	results := lt.Must(testSet.Commit(t.Context(), form, model, 1))
-	toss := lt.Must(form.Toss(ledger.Sharing(form.Key), results.Digest()))
+	f := lt.Must(c.View().Form(c.Tally(1), "h0"))
+	results := lt.Must(testSet.Commit(t.Context(), f, model, 1))
+	toss := lt.Must(f.Toss(form.Sharing(f.Key), results.Digest()))
 	var answers []tally.SentShare
 	for _, member := range c.Quorum() {
 		answers = append(answers, tally.SentShare{Member: member, Bytes: c.CoinAnswer(1, 0, member, results.Digest()).Share})
 	}
 	shares, _ := toss.CheckShares(answers)
 	coin, proof, err := toss.Combine(shares)
-	report := &wire.Report{Tally: 1, TallyId: form.Tally.Id, Coin: &wire.Coin{Sharing: ledger.Sharing(form.Key), Proof: lt.Must(proof, err)}}
-	report.Proved = lt.Must(tallyprover.SeededReport(form.Key, lt.Must(form.Statement()), results.Counts, tallyprover.Openings(key, statement, classes, [32]byte{1}), [32]byte{3}))
+	report := &wire.Report{Tally: 1, TallyId: f.Tally.Id, Coin: &wire.Coin{Sharing: form.Sharing(f.Key), Proof: lt.Must(proof, err)}}
+	report.Proved = lt.Must(tallyprover.SeededReport(f.Key, lt.Must(f.Statement()), results.Counts, tallyprover.Openings(key, statement, classes, [32]byte{1}), [32]byte{3}))
 	report.Inference = lt.Must(results.Prove(t.Context(), coin, [32]byte{3}, 1))
 
-	row := lt.Must(form.Sent(report, e.Key))
+	row := lt.Must(f.Sent(report, e.Key))
 	verdictAt := func(member *lt.Consortium) error {
 		form := lt.Must(member.View().Form(member.Tally(1), "h0"))
 		features := lt.Must(proving.NewCache().Features(form, func() ([]byte, error) { return member.View().FeatureCommitments(panel, "h0") }))
@@ -80,7 +81,7 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	}
 	if err := verdictAt(behind); errors.Is(err, proving.ErrFalse) {
 		// That member accuses the hospital, and f liars join it.
-		ref := &wire.ReportRef{Tally: 1, Hash: wire.Hash(form.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin))}
+		ref := &wire.ReportRef{Tally: 1, Hash: wire.Hash(f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin))}
 		c.Accept(c.Vouches(c.Everyone()[:c.Faulty()+1], &wire.Vouch{FalseReports: []*wire.ReportRef{ref}})...)
 		lie := lt.Must(c.View().Lie(1))
 		t.Errorf("a member that is behind says %q; with f liars, the record then says that %s %s", err, lie.Liar.Name, ledger.DescribeLie(lie))

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,7 +18,7 @@ func TestABlocksTossServesOnlyTheCommitmentsUnderItsRoot(t *testing.T) {
 	digest, path := must(h.Commit(t.Context(), &h.form, m, 1)).Digest(), wire.Hash([]byte("a neighbour"))
 	// Each report has a true proof on the sample that its hospital takes from the toss for a root.
 	under := func(root []byte, sampleOf func(*wire.Coin, coin.Value, []byte) coin.Value) proving.Sent {
-		value, tossed := h.toss(must(h.form.BlockToss(ledger.Sharing(h.form.Key), root)), 5)
+		value, tossed := h.toss(must(h.form.BlockToss(form.Sharing(h.form.Key), root)), 5)
 		tossed.InBlock, tossed.Path = true, path
 		sample := sampleOf(tossed, value, digest)
 		sent := h.report(t, m, cheat{sample: &sample})
@@ -43,7 +43,7 @@ func TestABlocksTossServesOnlyTheCommitmentsUnderItsRoot(t *testing.T) {
 	for flaw, tossed := range map[string]*wire.Coin{
 		"half a hash": {InBlock: true, Path: path[:16]}, "33 hashes": {InBlock: true, Path: make([]byte, 33*32)}, "no block": {Path: path},
 	} {
-		tossed.Sharing, good.Report.Coin = ledger.Sharing(h.form.Key), tossed
+		tossed.Sharing, good.Report.Coin = form.Sharing(h.form.Key), tossed
 		if _, err := h.form.Sent(good.Report, h.form.Enrolment.Key); wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED {
 			t.Errorf("a path with %s: %v", flaw, err)
 		}

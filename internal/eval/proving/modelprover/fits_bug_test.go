@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,7 +28,7 @@ func TestEveryTallyLeavesRoomForEveryHospitalThatOwesIt(t *testing.T) {
 	}
 	m := lt.Must(prepare.InBins(specOf(lt.New(4), 0), forestOfOneFeature(1000, 6), nil)).Proved
 	// Which counts a proof covers makes no difference to its size.
-	circuit := lt.Must(inference.NewModel(ledger.Schema(specOf(lt.New(4), 0)), lt.Must(compile.Model(m.Integer)), nil))
+	circuit := lt.Must(inference.NewModel(form.Schema(specOf(lt.New(4), 0)), lt.Must(compile.Model(m.Integer)), nil))
 	submit := func(c *lt.Consortium) {
 		offer := &wire.OfferRef{Submission: c.Submission("ada", "sepsis", "forest", ledger.Day(c.At.TimeMs)), Proof: m.Due}
 		c.Block(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
@@ -35,8 +36,8 @@ func TestEveryTallyLeavesRoomForEveryHospitalThatOwesIt(t *testing.T) {
 	check := func(what string, c *lt.Consortium, hospital string) {
 		for _, duty := range lt.Must(c.View().Hospital(hospital)).Duties {
 			for _, number := range duty.Owed {
-				form := lt.Must(c.View().Form(c.Tally(number), hospital))
-				size, err := circuit.Size(int(form.Enrolment.Records), ledger.Strides(form.Tally.Sampling))
+				f := lt.Must(c.View().Form(c.Tally(number), hospital))
+				size, err := circuit.Size(int(f.Enrolment.Records), form.Strides(f.Tally.Sampling))
 				if err != nil || size.Bytes > wire.MaxReportBytes {
 					t.Errorf("%s: %s owes tally %d a proof of %d bytes, and a report may have %d (%v)", what, hospital, number, size.Bytes, wire.MaxReportBytes, err)
 				}

@@ -23,7 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel/steponnx"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -121,7 +121,7 @@ func TestNoShapeOfModelTakesMoreMemoryThanItsSizeSays(t *testing.T) {
 	const features, classes = 1000, 32
 	spec := &wire.ChallengeSpec{
 		Features: make([]string, features), Scales: slices.Repeat([]*wire.Scale{{High: 1}}, features), Targets: []*wire.Target{target.Numbered(classes, 0)},
-		Inference: wire.Inference_INFERENCE_REQUIRED, MaxProofCost: ledger.MaxProofCost,
+		Inference: wire.Inference_INFERENCE_REQUIRED, MaxProofCost: form.MaxProofCost,
 	}
 	forest := func(n, units int, tree intmodel.Tree) []intmodel.Layer {
 		return []intmodel.Layer{{Kind: intmodel.Forest, Units: make([]intmodel.Unit, units), Trees: slices.Repeat([]intmodel.Tree{tree}, n)}}

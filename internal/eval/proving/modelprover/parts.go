@@ -2,7 +2,7 @@ package modelprover
 
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -11,7 +11,7 @@ func (t *TestSet) Parts() inferenceprover.Parts { return t.enrolled.Parts() }
 
 // Reopen returns the set that has these parts and kinds, and keeps both.
 func Reopen(spec *wire.ChallengeSpec, parts inferenceprover.Parts, kinds []int) (*TestSet, error) {
-	enrolled, err := inferenceprover.Reopen(ledger.Schema(spec), parts)
+	enrolled, err := inferenceprover.Reopen(form.Schema(spec), parts)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -92,7 +92,7 @@ func TestCountsAreThoseOfTheBenchmarksOwnEvaluator(t *testing.T) {
 // A hospital has enrolled, and can make reports.
 type hospital struct {
 	*modelprover.TestSet
-	form     ledger.Form
+	form     form.Form
 	anchors  []tally.Opening
 	features *inference.Enrolment
 	members  []*tally.KeyShare
@@ -100,7 +100,7 @@ type hospital struct {
 
 // enrol puts every third record in the second subgroup, if there is one.
 func (s scene) enrol(t testing.TB, c *tallytest.Consortium, index int, stride uint32) *hospital {
-	set, panel := s.TestSet(0, index), ledger.TestPanel(s.spec.Name)
+	set, panel := s.TestSet(0, index), form.TestPanel(s.spec.Name)
 	kinds := slices.Clone(set.Labels)
 	for i := 0; i < len(kinds) && s.spec.RareClasses != nil; i += 2 {
 		kinds[i] = 0
@@ -109,7 +109,7 @@ func (s scene) enrol(t testing.TB, c *tallytest.Consortium, index int, stride ui
 		kinds[i] += len(s.spec.Targets[0].Classes)
 	}
 	e := &wire.Enrolment{Seat: uint32(index), Key: []byte{byte(index), byte(index >> 8)}, Records: uint64(set.Len())}
-	statement, counts := must(ledger.EnrolmentStatement(nil, panel, s.spec, e)), must(ledger.Layout(s.spec).EnrolmentCounts(kinds))
+	statement, counts := must(form.EnrolmentStatement(nil, panel, s.spec, e)), must(form.Layout(s.spec).EnrolmentCounts(kinds))
 	for _, anchor := range must(c.Key.CheckEnrolment(statement, must(tallyprover.Enrol(c.Key, statement, counts, [32]byte{1})))) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
@@ -117,7 +117,7 @@ func (s scene) enrol(t testing.TB, c *tallytest.Consortium, index int, stride ui
 	saved.Submission = &wire.Signed{Payload: wire.Encode(&wire.Submission{Bins: new(wire.Bins)})}
 	h := &hospital{
 		TestSet: must(modelprover.NewTestSet(t.Context(), nil, s.spec, e, must(challenge.Integers(s.spec, set)), kinds, [32]byte{2}, 1)),
-		form:    ledger.Form{Spec: s.spec, Enrolment: e, Key: c.Key, Tally: saved},
+		form:    form.Form{Spec: s.spec, Enrolment: e, Key: c.Key, Tally: saved},
 		anchors: tallyprover.Openings(c.Key, statement, counts, [32]byte{1}),
 		members: c.Shares,
 	}
@@ -135,18 +135,18 @@ func (h *hospital) toss(toss *coin.Toss, members int) (coin.Value, *wire.Coin) {
 	toss = toss.Needing(members)
 	shares, _ := toss.CheckShares(sent)
 	value, proof, err := toss.Combine(shares)
-	return value, &wire.Coin{Sharing: ledger.Sharing(h.form.Key), Proof: must(proof, err)}
+	return value, &wire.Coin{Sharing: form.Sharing(h.form.Key), Proof: must(proof, err)}
 }
 
 // A cheat changes what an honest hospital would do. The zero value changes nothing.
 type cheat struct {
 	falseResults bool
-	falseEvery   int          // record, where not every result is false
-	encrypted    []uint64     // in place of the counts that it proves; they must be possible
-	form         *ledger.Form // whose coin it takes
-	digest       []byte       // likewise
-	shares       int          // in place of a quorum
-	sample       *coin.Value  // in place of the coin that it shows
+	falseEvery   int         // record, where not every result is false
+	encrypted    []uint64    // in place of the counts that it proves; they must be possible
+	form         *form.Form  // whose coin it takes
+	digest       []byte      // likewise
+	shares       int         // in place of a quorum
+	sample       *coin.Value // in place of the coin that it shows
 }
 
 func (h *hospital) report(t *testing.T, m *proving.Model, c cheat) proving.Sent {
@@ -159,11 +159,11 @@ func (h *hospital) report(t *testing.T, m *proving.Model, c cheat) proving.Sent 
 	}
 	report := &wire.Report{TallyId: h.form.Tally.Id, Proved: encrypt(results.Counts)}
 	var sample coin.Value
-	if ledger.IsSampled(h.form.Tally.Sampling) {
+	if form.IsSampled(h.form.Tally.Sampling) {
 		if c.digest == nil {
 			c.digest = results.Digest()
 		}
-		sample, report.Coin = h.toss(must(cmp.Or(c.form, &h.form).Toss(ledger.Sharing(h.form.Key), c.digest)), cmp.Or(c.shares, 5))
+		sample, report.Coin = h.toss(must(cmp.Or(c.form, &h.form).Toss(form.Sharing(h.form.Key), c.digest)), cmp.Or(c.shares, 5))
 	}
 	report.Inference = must(results.Prove(t.Context(), *cmp.Or(c.sample, &sample), [32]byte{3}, 1))
 	if c.encrypted != nil {
@@ -249,7 +249,7 @@ func TestOnlyTheTrueCountsAreProved(t *testing.T) {
 	}
 }
 
-func (h *hospital) formWith(change func(*wire.Tally)) *ledger.Form {
+func (h *hospital) formWith(change func(*wire.Tally)) *form.Form {
 	form := h.form
 	form.Tally = proto.CloneOf(form.Tally)
 	change(form.Tally)
@@ -287,7 +287,7 @@ func TestACoinIsProvedOnlyByAQuorum(t *testing.T) {
 func TestCommitmentsFollowFromTheRecordsAndTheSeed(t *testing.T) {
 	s := newScene(2, 8, 20, func(*challenge.File) {})
 	set, m := s.TestSet(0, 0), s.model(linear)
-	form := &ledger.Form{Enrolment: &wire.Enrolment{Records: 20}, Tally: &wire.Tally{Sampling: &wire.Sampling{Stride: 2, RareStride: 2}}}
+	form := &form.Form{Enrolment: &wire.Enrolment{Records: 20}, Tally: &wire.Tally{Sampling: &wire.Sampling{Stride: 2, RareStride: 2}}}
 	commit := func(change func(features []int32, labels []int), cores int) (features, results string) {
 		integers, labels := must(challenge.Integers(s.spec, set)), slices.Clone(set.Labels)
 		change(integers, labels)

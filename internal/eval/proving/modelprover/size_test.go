@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -33,11 +34,11 @@ func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
 		if size.subgroups > 0 {
 			spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Values: make([]string, size.subgroups)}}, 1
 		}
-		spec.Lanes = uint32(ledger.MaxProvedCiphertexts - ledger.Layout(spec).Decrypted())
-		if err := ledger.CanProve(spec); err != nil {
+		spec.Lanes = uint32(form.MaxProvedCiphertexts - form.Layout(spec).Decrypted())
+		if err := form.CanProve(spec); err != nil {
 			t.Fatal(err)
 		}
-		largest := sort.Search(ledger.MaxRecords, func(n int) bool { return ledger.CheckSetSize(ledger.TestPanel(spec.Name), spec, uint64(n+1)) != nil })
+		largest := sort.Search(ledger.MaxRecords, func(n int) bool { return ledger.CheckSetSize(form.TestPanel(spec.Name), spec, uint64(n+1)) != nil })
 		if largest < 50_000 {
 			t.Errorf("%+v: a hospital can enrol only %d records", size, largest)
 		}
@@ -47,7 +48,7 @@ func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
 			most := m.MostRecords()
 			for _, records := range []int{min(most, largest), min(most+1, largest), min(3*most, largest), largest} {
 				// The ledger's sample for a final whose other hospitals are small.
-				proof, err := m.Circuit.Size(max(records, 1), ledger.Strides(ledger.SamplingFor(spec, uint64(records), uint64(most))))
+				proof, err := m.Circuit.Size(max(records, 1), form.Strides(form.SamplingFor(spec, uint64(records), uint64(most))))
 				if total := envelope + rowProof + proof.Bytes; err != nil || most == 0 || total > wire.MaxReportBytes {
 					t.Errorf("%+v: a model of %d bits has room for %d records, and on %d its report takes %d bytes (%v)", size, bits, most, records, total, err)
 				}
@@ -57,7 +58,7 @@ func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
 }
 
 func rowProofSize(t *testing.T, spec *wire.ChallengeSpec, records int) int {
-	layout := ledger.Layout(spec)
+	layout := form.Layout(spec)
 	enrolment, err := layout.EnrolmentStatement(nil, uint64(records))
 	if err != nil {
 		t.Fatal(err)
@@ -86,12 +87,12 @@ func modelOfSize(t *testing.T, spec *wire.ChallengeSpec, bits int) *proving.Mode
 	for range bits / 50 {
 		c.Require(c.Multiply(circuit.Total(c.Number(1)), circuit.Total(c.Number(49))))
 	}
-	layout := ledger.Layout(spec)
+	layout := form.Layout(spec)
 	for _, table := range layout.Tables {
 		c.Outcomes = append(c.Outcomes, circuit.Outcome{Wire: c.UpTo(int64(table.Columns - 1)), Values: table.Columns})
 	}
 	counts := proving.CountsOf(layout)
-	compiled, err := inference.NewModel(ledger.Schema(spec), &circuit.Program{Circuit: c, Encoding: []byte{1}}, counts)
+	compiled, err := inference.NewModel(form.Schema(spec), &circuit.Program{Circuit: c, Encoding: []byte{1}}, counts)
 	if err != nil {
 		t.Fatal(err)
 	}

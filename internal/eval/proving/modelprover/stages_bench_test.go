@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // BenchmarkStages gives the best time of each step of a proof, on as many cores as -cpu says, over its estimate.
@@ -34,7 +34,7 @@ func (r *rush) timeStages(b *testing.B, m *proving.Model, records int) {
 		best.time("rehearsal", rehearsal.Estimate, func() { must(0, rehearsal.Run(b.Context())) })
 		var results *modelprover.Results
 		best.time("commit", work.Commit.On(cores)+work.Evaluation/time.Duration(cores), func() { results = must(h.Commit(b.Context(), &h.form, m, cores)) })
-		sample, _ := h.toss(must(h.form.Toss(ledger.Sharing(r.Key), results.Digest())), rushQuorum)
+		sample, _ := h.toss(must(h.form.Toss(form.Sharing(r.Key), results.Digest())), rushQuorum)
 		must(results.ProveIn(func(stage inferenceprover.Stage, run func(context.Context, int) error) (err error) {
 			best.time(fmt.Sprint("stage-", stage+1), work.Stages[stage].On(cores), func() { err = run(b.Context(), cores) })
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -23,7 +24,7 @@ func TestTheLedgerWaitsForASampledProofOnMillionsOfRecords(t *testing.T) {
 	const slowness, cores, records = 14, 2, ledger.MaxProvedRecords
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
-	spec.Inference, spec.MaxProofCost, spec.ProofSample, spec.Lanes = wire.Inference_INFERENCE_REQUIRED, ledger.MaxProofCost, 14_000, 0
+	spec.Inference, spec.MaxProofCost, spec.ProofSample, spec.Lanes = wire.Inference_INFERENCE_REQUIRED, form.MaxProofCost, 14_000, 0
 	spec.Scales, spec.Targets = []*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, nil
 	for _, label := range []string{"a", "b"} {
 		classes := target.Numbered(64, 0)
@@ -50,7 +51,7 @@ func sitOutAWideNetwork(t *testing.T, slowness float64) {
 	const width = 2500
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
-	spec.Inference, spec.MaxProofCost, spec.ProofSample, spec.MaxModelBytes = wire.Inference_INFERENCE_REQUIRED, ledger.MaxProofCost, ledger.MinProofSample, 16<<20
+	spec.Inference, spec.MaxProofCost, spec.ProofSample, spec.MaxModelBytes = wire.Inference_INFERENCE_REQUIRED, form.MaxProofCost, form.MinProofSample, 16<<20
 	spec.Scales = []*wire.Scale{{Low: -1000, High: 1000, Decimals: 3}}
 	plain := must(prepare.InBins(spec, forestOfOneFeature(1, 2), nil))
 	m := must(stepmodel.Parse(plain.File, intmodel.MaxSize))
@@ -68,7 +69,7 @@ func sitOut(t *testing.T, c *lt.Consortium, spec *wire.ChallengeSpec, due *wire.
 	c.Launch(spec, []uint64{records, records / 8, records / 8, records / 8, records / 8}, "ada")
 	offer := &wire.OfferRef{Submission: c.Submission("ada", "sepsis", "model", ledger.Day(c.At.TimeMs)), Proof: due}
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
-	slots := slotsFor(ledger.SamplingOfSeat(spec, lt.Must(c.View().Tally(1)), records))
+	slots := slotsFor(form.SamplingOfSeat(spec, lt.Must(c.View().Tally(1)), records))
 	for waited := time.Duration(0); waited < slots; waited += time.Second / 2 {
 		c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h0"))
 		if ledger.Stalled(lt.Must(c.View().Hospital("h0")).Duties[0], spec, c.Faulty()) {

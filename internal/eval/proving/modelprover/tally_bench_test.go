@@ -22,7 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -102,7 +102,7 @@ func (r *rush) send(b *testing.B, h *hospital, m *proving.Model, watch stopwatch
 	var results *modelprover.Results
 	var proved, proof []byte
 	watch.time("commit", func() { results = must(h.Commit(b.Context(), &h.form, m, 1)) })
-	sample, tossed := h.toss(must(h.form.Toss(ledger.Sharing(r.Key), results.Digest())), rushQuorum)
+	sample, tossed := h.toss(must(h.form.Toss(form.Sharing(r.Key), results.Digest())), rushQuorum)
 	plaintext := slices.Concat(results.Counts, h.form.Noise(r.signer, results.Counts))
 	watch.time("row", func() {
 		proved = must(tallyprover.SeededReport(r.Key, must(h.form.Statement()), plaintext, h.anchors, [32]byte{3}))
@@ -124,7 +124,7 @@ func (r *rush) take(b *testing.B, m *proving.Model, blobs [][]byte, batch int, w
 			})
 			watch.time("coins", func() {
 				digest := must(inference.Digest(inference.Subject{Enrolment: h.features}, sent[i].Report.Inference))
-				must(coinprover.Share(must(h.form.Toss(ledger.Sharing(r.Key), digest[:])), r.Shares[0]))
+				must(coinprover.Share(must(h.form.Toss(form.Sharing(r.Key), digest[:])), r.Shares[0]))
 			})
 		}
 		watch.time("proofs", func() {

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/admission"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -44,7 +44,7 @@ func BenchmarkTargets(b *testing.B) {
 			x := graph.Op("Relu", []string{layer(graph.Input("x", onnx.DataType_FLOAT, features), features, hidden)})
 			graph.Output(graph.Op(c.last, []string{layer(x, hidden, c.outputs)}), onnx.DataType_FLOAT, c.outputs)
 			spec := &wire.ChallengeSpec{
-				Features: make([]string, features), Targets: c.targets, Inference: wire.Inference_INFERENCE_REQUIRED, MaxProofCost: ledger.MaxProofCost,
+				Features: make([]string, features), Targets: c.targets, Inference: wire.Inference_INFERENCE_REQUIRED, MaxProofCost: form.MaxProofCost,
 				Scales: slices.Repeat([]*wire.Scale{{Decimals: 3, Low: -8_000_000, High: 8_000_000}}, features),
 			}
 			m := must(admission.Admit(spec, graph.Model().Bytes(), nil)).Proved
@@ -58,7 +58,7 @@ func BenchmarkTargets(b *testing.B) {
 					kinds = append(kinds, random.IntN(table.Rows))
 				}
 			}
-			set := must(inferenceprover.Enrol(b.Context(), ledger.Schema(spec), nil, values, kinds, [32]byte{}, 4))
+			set := must(inferenceprover.Enrol(b.Context(), form.Schema(spec), nil, values, kinds, [32]byte{}, 4))
 			subject := inference.Subject{Enrolment: set.Enrolment(), Model: m.Circuit, Strides: inference.Strides{Front: 250, Rest: 250}}
 			key, proof := group.NewTable(group.Generator()), []byte(nil)
 			for b.Loop() {

@@ -20,7 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -42,7 +42,7 @@ func NewTestSet(ctx context.Context, consortium []byte, spec *wire.ChallengeSpec
 
 // NewTestSetIn is [NewTestSet] with a store for the packed features.
 func NewTestSetIn(ctx context.Context, store inferenceprover.PackStore, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
-	enrolled, err := inferenceprover.EnrolInto(ctx, store, ledger.Schema(spec), ledger.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
+	enrolled, err := inferenceprover.EnrolInto(ctx, store, form.Schema(spec), form.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
 	if errors.Is(err, inferenceprover.ErrFront) {
 		return nil, fmt.Errorf("the challenge's rare classes may make up %g%% of a hospital's records, and here they make up more; enrol fewer of them, or more of the others",
 			float64(spec.RarePerMille)/10)
@@ -71,7 +71,7 @@ type Results struct {
 	Outcomes []uint16
 
 	set        *TestSet
-	form       *ledger.Form
+	form       *form.Form
 	model      *proving.Model
 	subject    inference.Subject
 	commitment *inferenceprover.Commitment
@@ -79,7 +79,7 @@ type Results struct {
 }
 
 // Commit evaluates a tally's model on every record, and commits to the results. It always gives the same commitment.
-func (t *TestSet) Commit(ctx context.Context, form *ledger.Form, m *proving.Model, cores int) (_ *Results, err error) {
+func (t *TestSet) Commit(ctx context.Context, form *form.Form, m *proving.Model, cores int) (_ *Results, err error) {
 	r := &Results{set: t, form: form, model: m, subject: proving.SubjectOf(form, m, t.enrolled.Enrolment()), prove: inferenceprover.ProveIn}
 	r.commitment, err = t.enrolled.Commit(ctx, r.subject, cores)
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -43,7 +43,7 @@ func WorkOf(m *proving.Model, records int, sampling *wire.Sampling) (Work, error
 }
 
 func workOf(m *proving.Model, records int, sampling *wire.Sampling, accelerated bool) (Work, error) {
-	work, err := inferenceprover.WorkOf(m.Circuit, records, ledger.Strides(sampling), m.Assigning(), accelerated)
+	work, err := inferenceprover.WorkOf(m.Circuit, records, form.Strides(sampling), m.Assigning(), accelerated)
 	n := time.Duration(records)
 	work.Commit.Serial += n * time.Duration(len(m.Layout.Tables)) * perCount
 	loading := time.Duration(max(len(m.Counted.Features)-fittedFeatures, 0)) * perTenFeatures / 10

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -39,7 +40,7 @@ func TestALargeTableStallsNoHospitalWithoutAnAccelerator(t *testing.T) {
 	}
 	m := modelOfSize(t, spec, 100)
 	m.Counted = &intmodel.Model{Features: make([]intmodel.Range, 1)}
-	work := must(workOf(m, ledger.MaxProvedRecords, ledger.SamplingFor(spec, ledger.MaxProvedRecords, 1000), false))
+	work := must(workOf(m, ledger.MaxProvedRecords, form.SamplingFor(spec, ledger.MaxProvedRecords, 1000), false))
 	if slots := slowness * work.Total(); slots > stall {
 		t.Errorf("its slots take one core %v", slots)
 	}

@@ -9,7 +9,7 @@ import (
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
-	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
@@ -18,7 +18,7 @@ import (
 func Of(t *testing.T, challenge string, rows ...string) *recordset.Set {
 	t.Helper()
 	path := ht.WriteFile(t, "records.csv", "x,y\n"+strings.Join(rows, "\n")+"\n")
-	return lt.Must(Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(challenge), ht.Spec(challenge)))
+	return lt.Must(Loader(ht.Key).Load(t.Context(), path, form.TestPanel(challenge), ht.Spec(challenge)))
 }
 
 func Loader(key *identity.Key) recordset.Loader {

@@ -1,4 +1,4 @@
-package ledger
+package form
 
 import (
 	"cmp"

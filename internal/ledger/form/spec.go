@@ -1,14 +1,17 @@
-package ledger
+package form
 
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -32,17 +35,8 @@ const (
 	MaxFeatures = 8192
 	maxValues   = 1 << 22
 	minTimerMs  = 2_000
-	maxTimerMs  = 3_600_000
+	MaxTimerMs  = 3_600_000
 )
-
-// TestPanel returns the name of the panel that holds a challenge's test sets.
-func TestPanel(challenge string) string { return pairID(challenge, "test") }
-
-// ChallengeOf returns the name of a panel's challenge. That saves reading the panel, which lists every hospital.
-func ChallengeOf(panel string) string {
-	challenge, _, _ := strings.Cut(panel, "/")
-	return challenge
-}
 
 // Layout returns the shape of every report on this challenge. It takes [LayoutOf] to count or prove one.
 func Layout(spec *wire.ChallengeSpec) counts.Layout {
@@ -215,12 +209,12 @@ func checkSettings(spec *wire.ChallengeSpec) error {
 	switch {
 	case len(spec.Organiser) != ed25519.PublicKeySize:
 		return fmt.Errorf("give the organiser's card")
-	case spec.MinHospitals < MinHospitals || spec.MinHospitals > maxSeats:
-		return fmt.Errorf("min_hospitals must be from %d to %d, not %d", MinHospitals, maxSeats, spec.MinHospitals)
+	case spec.MinHospitals < MinHospitals || spec.MinHospitals > MaxSeats:
+		return fmt.Errorf("min_hospitals must be from %d to %d, not %d", MinHospitals, MaxSeats, spec.MinHospitals)
 	case AnchorBytes(TestPanel(spec.Name), spec, int(spec.MinHospitals)) > MaxPanelBytes:
 		return fmt.Errorf("with %d hospitals, its receipts would be too large; lower min_hospitals, or use fewer subgroups", spec.MinHospitals)
-	case spec.SilenceMs < minTimerMs || spec.StallMs < spec.SilenceMs || spec.StallMs > maxTimerMs:
-		return fmt.Errorf("silence must be at least %d s, and stall from that to %d s", minTimerMs/1000, maxTimerMs/1000)
+	case spec.SilenceMs < minTimerMs || spec.StallMs < spec.SilenceMs || spec.StallMs > MaxTimerMs:
+		return fmt.Errorf("silence must be at least %d s, and stall from that to %d s", minTimerMs/1000, MaxTimerMs/1000)
 	case spec.MaxModelBytes < 1 || spec.MaxModelBytes > MaxModelBytes:
 		return fmt.Errorf("max_model_bytes must be from 1 to %d", MaxModelBytes)
 	case spec.MaxModelCost < 1:
@@ -255,3 +249,73 @@ func CheckSpecSize(spec *wire.ChallengeSpec) error {
 	}
 	return nil
 }
+
+// MaxSeats bounds the hospitals on one panel.
+const MaxSeats = 4096
+
+// MaxTeams bounds those in one challenge.
+const MaxTeams = 10_000
+
+// MaxShortlist keeps a shortlist within one entry, however long its names.
+const MaxShortlist = 2000
+
+// MaxEntryBytes bounds one signed entry, unless it is a deal: see ledger.MaxDealBytes.
+const MaxEntryBytes = 256 << 10
+
+const lastMs = 253402300799_000 // the end of the year 9999
+
+// IsDate reports whether a time lies in the years from 1970 to 9999, and so can be written in any format.
+func IsDate(timeMs int64) bool { return 0 <= timeMs && timeMs <= lastMs }
+
+func checkTimes(spec *wire.ChallengeSpec) error {
+	switch {
+	case !IsDate(spec.OpensMs) || !IsDate(spec.ClosesMs):
+		return errors.New("opens and closes must lie between the years 1970 and 9999")
+	case spec.ClosesMs != 0 && spec.ClosesMs <= spec.OpensMs:
+		return errors.New("it must close after it opens")
+	case spec.FinalShortlist > MaxShortlist || (spec.FinalShortlist > 0 && !HasFinal(spec)):
+		return fmt.Errorf("final_shortlist is for a challenge with a final, and is at most %d", MaxShortlist)
+	case !HasFinal(spec):
+	case spec.ClosesMs == 0:
+		return errors.New("a final starts at the close, so set closes")
+	case spec.FinalPatienceMs < spec.StallMs || spec.FinalPatienceMs > MaxTimerMs:
+		return errors.New("final_patience must be from the stall time to an hour")
+	}
+	return nil
+}
+
+const (
+	// MaxSampleBytes bounds a challenge's sample data.
+	MaxSampleBytes  = 4 << 20
+	SamplePartBytes = 128 << 10
+)
+
+// sampleNames are fixed, so that no organiser chooses where a download is written.
+var sampleNames = []string{"sample.csv", "sample.parquet", "sample.npz", "sample.zip"}
+
+func checkSample(spec *wire.ChallengeSpec) error {
+	sample, isNoHash := spec.Sample, func(hash []byte) bool { return len(hash) != wire.HashSize }
+	switch {
+	case sample == nil:
+	case !slices.Contains(sampleNames, sample.Name):
+		return fmt.Errorf("the sample's name must be one of %q", sampleNames)
+	case sample.Bytes < 1 || sample.Bytes > MaxSampleBytes:
+		return fmt.Errorf("a sample has at most %d MiB; use fewer records", MaxSampleBytes>>20)
+	case len(sample.Parts) != int(sample.Bytes-1)/SamplePartBytes+1 || isNoHash(sample.Hash) || slices.ContainsFunc(sample.Parts, isNoHash):
+		return errors.New("the sample's hashes are incomplete; give the file itself")
+	}
+	return nil
+}
+
+// SameButForAmendments reports whether two specs agree in all that no amendment can change.
+func SameButForAmendments(a, b *wire.ChallengeSpec) bool {
+	b = proto.CloneOf(b)
+	b.Title, b.Description, b.Contact = a.Title, a.Description, a.Contact
+	b.ClosesMs, b.EarlierClosesMs, b.MaxModelBytes, b.MaxModelCost = a.ClosesMs, a.EarlierClosesMs, a.MaxModelBytes, a.MaxModelCost
+	return proto.Equal(a, b)
+}
+
+const lastingStalls = 5
+
+// LastingMs returns how long a hospital can be absent before a board moves on without it.
+func LastingMs(spec *wire.ChallengeSpec) int64 { return lastingStalls * int64(spec.StallMs) }

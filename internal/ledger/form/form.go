@@ -1,8 +1,8 @@
-package ledger
+package form
 
 import (
 	"bytes"
-	"errors"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,7 +12,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -28,30 +27,8 @@ type Form struct {
 	// Generation is the id of the ledger's in which the tally was read. A report names it, and no rule or proof depends on it.
 	Generation []byte
 
-	sharings *wire.CollectiveKey // every way in which Key has been shared
-}
-
-// Form returns the form for a hospital on a tally's panel.
-func (v *View) Form(t *wire.Tally, hospital string) (_ *Form, err error) {
-	defer catch(&err)
-	if err := errors.Join(version.Reports.Check(t.ReportFormat), version.Figures.Check(t.Figures)); err != nil {
-		return nil, err
-	}
-	f := &Form{Consortium: v.at.Consortium, Job: v.jobOf(t), Spec: v.specOf(t.Panel), Generation: v.at.Generation}
-	f.Enrolment, err = v.Enrolment(t.Panel, hospital)
-	if err != nil {
-		return nil, err
-	}
-	if f.Enrolment.KeyEpoch != v.keyEpochOf(t) {
-		return nil, errEarlierKey(hospital)
-	}
-	f.Key, err = v.Key(v.keyEpochOf(t))
-	if err != nil {
-		return nil, err
-	}
-	f.sharings = keys.must(v, numberID(v.keyEpochOf(t)))
-	f.SetTally(t)
-	return f, nil
+	// Sharings is every way in which Key has been shared.
+	Sharings *wire.CollectiveKey
 }
 
 // SetTally puts a form, which has its terms and its enrolment, on a tally. The form's copy has the strides of its own seat.
@@ -71,17 +48,11 @@ func DigestOfForms(t *wire.Tally, forms []*Form) []byte {
 	for i, f := range forms {
 		if i == 0 {
 			spec := proto.CloneOf(f.Spec) // encoding caches sizes in a message, and equal scores, which share its targets, must stay deeply equal
-			parts = append(parts, f.Consortium, wire.Encode(f.Job), wire.Encode(spec), wire.Encode(f.sharings))
+			parts = append(parts, f.Consortium, wire.Encode(f.Job), wire.Encode(spec), wire.Encode(f.Sharings))
 		}
 		parts = append(parts, wire.Encode(f.Enrolment))
 	}
 	return wire.Digest("forms", parts...)
-}
-
-// Asked returns the seats whose reports a tally would sum if every hospital were present, rising.
-func (v *View) Asked(t *wire.Tally) (_ []uint32, err error) {
-	defer catch(&err)
-	return unrevoked(panels.must(v, t.Panel), slices.Clone(v.asked(t))), nil
 }
 
 // AsBeforeWidening returns the form to which a report was held when it was made, if that was in an earlier [Attempt].
@@ -103,29 +74,6 @@ type Terms struct {
 	Decrypted int // how many counts are decrypted
 	// Centred means that the counts are likely to be near half their bounds, not near 0.
 	Centred bool
-}
-
-// Terms returns the terms of a tally. Until it is published, the sharing of its key can change.
-func (v *View) Terms(t *wire.Tally) (terms Terms, err error) {
-	defer catch(&err)
-	terms = Terms{Epoch: v.keyEpochOf(t), Decrypted: v.decrypted(t), Centred: t.Job != nil}
-	if t.Result != nil {
-		terms.Key, err = v.KeyAsShared(terms.Epoch, t.Result.Sharing)
-	} else {
-		terms.Key, err = v.Key(terms.Epoch)
-	}
-	return terms, err
-}
-
-func (v *View) decrypted(t *wire.Tally) int {
-	if job := v.jobOf(t); job != nil {
-		return v.planOf(job).Decrypted(t.Round)
-	}
-	return ShapeOf(v.specOf(t.Panel), t).Published()
-}
-
-func (v *View) keyEpochOf(t *wire.Tally) uint32 {
-	return challenges.must(v, ChallengeOf(t.Panel)).KeyEpoch
 }
 
 // Layout returns the layout of the report, if the form's tally is a submission's.
@@ -262,4 +210,37 @@ func VerifyShare(consortium []byte, roster *wire.Roster, t *wire.Tally, sum *tal
 		return tally.SentShare{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this share names another sum")
 	}
 	return tally.SentShare{Member: member.Id, Bytes: share.Proved}, nil
+}
+
+// An Attempt tells apart the times that a tally has asked for reports. It rises with each widening, each narrowing and each recovery.
+type Attempt uint64
+
+// AttemptOf returns the attempt that a tally is at, or that a report, a reference to one, or a duty names.
+func AttemptOf(of interface {
+	GetNoiseWidth() uint32
+	GetAskedAgain() uint32
+}) Attempt {
+	return Attempt(of.GetAskedAgain())<<32 | Attempt(of.GetNoiseWidth())
+}
+
+// AnchorBytes returns what the enrolled counts of so many hospitals on a panel add to each receipt.
+func AnchorBytes(panel string, spec *wire.ChallengeSpec, hospitals int) int {
+	return hospitals * EnrolmentLayout(panel, spec).Anchors() * len(tally.Anchor{}.Ciphertext)
+}
+
+func anchorsOf(e *wire.Enrolment) []tally.Anchor {
+	const size = len(tally.Anchor{}.Ciphertext)
+	anchors := make([]tally.Anchor, len(e.Anchors)/size)
+	for i := range anchors {
+		anchors[i] = tally.Anchor{Ciphertext: [size]byte(e.Anchors[i*size:]), Bound: e.Records}
+	}
+	return anchors
+}
+
+// EnrolmentStatement returns what the class counts of an enrolment must prove.
+func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, error) {
+	context := wire.Digest("enrolment", consortium, []byte(panel), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
+	layout := EnrolmentLayout(panel, spec)
+	layout.Stated = e.Subgroups
+	return layout.EnrolmentStatement(context, e.Records)
 }

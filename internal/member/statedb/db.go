@@ -68,6 +68,7 @@ func open(fs vfs.FS, dir string, mustExist bool) (*DB, error) {
 	damage := &damage{dir: dir, found: make(chan struct{})}
 	files := &notingFS{FS: fs, dir: dir}
 	opts := options(files, damage)
+	opts.EventListener.FlushEnd = func(pebble.FlushInfo) { files.flushed.Store(true) }
 	defer opts.Cache.Unref()
 	opts.ErrorIfNotExists = mustExist
 	p, err := openNoted(files, opts)
@@ -78,7 +79,11 @@ func open(fs vfs.FS, dir string, mustExist bool) (*DB, error) {
 	freed := make(chan struct{})
 	free := func() error {
 		defer close(freed)
-		return errors.Join(p.Close(), files.close())
+		needed := p.Metrics().WAL.Files
+		if err := p.Close(); err != nil { // which syncs the newest log
+			return errors.Join(err, files.close())
+		}
+		return errors.Join(files.forget(flushedOf(files.logs(), needed)...), files.close())
 	}
 	return &DB{view: view{p, damage, newReferences(free)}, pebble: p, files: files, freed: freed}, nil
 }
@@ -196,6 +201,7 @@ func (db *DB) write(opts *pebble.WriteOptions, fill func(*pebble.Batch) error) e
 		return err
 	}
 	if opts.Sync {
+		defer db.dropFlushedLogs()
 		defer steps.Time("sync_ledger")()
 	}
 	return batch.Commit(opts)

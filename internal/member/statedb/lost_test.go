@@ -108,6 +108,33 @@ func TestAScrubMendsOrReportsAnyHarmToAnOpenDatabase(t *testing.T) {
 	})
 }
 
+func TestHarmToALogIsALossOnlyUntilItIsFlushed(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		dir := filepath.Join(t.TempDir(), "state")
+		db := lt.Must(Open(dir))
+		lt.Must(0, errors.Join(db.Put("flushed", []byte{1}), db.pebble.Flush()))
+		if isKilled {
+			defer db.Close()
+			lt.Must(0, errors.Join(db.Put("a", nil), db.Put("b", nil)))
+		} else {
+			lt.Must(0, db.Close())
+		}
+		logs := lt.Must(filepath.Glob(filepath.Join(dir, "*.log")))
+		if len(logs) < 2 {
+			t.Fatal("Pebble has kept no flushed log")
+		}
+		for i, log := range logs {
+			harmed := filepath.Join(t.TempDir(), "state")
+			lt.Must(0, errors.Join(os.CopyFS(harmed, os.DirFS(dir)), flip(filepath.Join(harmed, filepath.Base(log)), lt.Must(os.ReadFile(log)), 5)))
+			again := lt.Must(Open(harmed))
+			if isNeeded := i == len(logs)-1; again.LostWrites() != isNeeded || lt.Must(again.Value("flushed")) == nil {
+				t.Errorf("killed %t: with harm to log %d of %d, writes are lost: %t", isKilled, i+1, len(logs), again.LostWrites())
+			}
+			lt.Must(0, again.Close())
+		}
+	}
+}
+
 func TestALossIsRememberedUntilItIsAcceptedAndAnEarlierVersionsDatabaseHasNone(t *testing.T) {
 	dir := t.TempDir()
 	lt.Must(0, lt.Must(pebble.Open(dir, &pebble.Options{FormatMajorVersion: pebble.FormatVirtualSSTables})).Close())

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
@@ -130,15 +129,13 @@ func (c *Config) lockFolder() (io.Closer, error) {
 	return version.LockFolder(c.Data, version.MemberData)
 }
 
-// openWitness returns nil if the settings name no folder and the default cannot be written, as under a service file of version 2.
-func (c *Config) openWitness(key *identity.Key, trust *identity.Trust, log *slog.Logger) (*consensus.Witness, error) {
-	witness, err := consensus.OpenWitness(original.WitnessPath(c.Witness, c.Key, key.Public(), trust.ID))
-	switch {
-	case err == nil:
-		return witness, nil
-	case c.Witness != "":
-		return nil, fmt.Errorf("opening the witness; check the setting witness: %w", err)
+func (c *Config) openWitness(key *identity.Key, trust *identity.Trust) (*consensus.Witness, error) {
+	path := original.WitnessPath(c.Witness, c.Key, key.Public(), trust.ID)
+	witness, err := consensus.OpenWitness(path)
+	if err != nil {
+		return nil, fmt.Errorf("a member does not run without its witness, by which it notices a restored snapshot of its disk (%w); let it write to the folder %s, "+
+			"or set witness at the top of its settings to a folder that it can write, best on another disk; under systemd, that folder must be in the unit's StateDirectory or ReadWritePaths",
+			err, filepath.Dir(path))
 	}
-	log.Warn("this member has no witness, so only others can tell it that its disk has gone back to a snapshot; set witness to a folder on another disk", "error", err)
-	return nil, nil
+	return witness, nil
 }

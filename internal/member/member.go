@@ -63,7 +63,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 		return err
 	}
 	defer lock.Close()
-	witness, err := c.openWitness(key, trust, log)
+	witness, err := c.openWitness(key, trust)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ type member struct {
 	health      *monitor.Health
 	replication *replication
 	ticket      *recovery.Ticket
-	witness     *consensus.Witness // or nil
+	witness     *consensus.Witness
 
 	// life ends when the member stops, and fail ends it with a cause.
 	life context.Context
@@ -181,7 +181,9 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 	if err != nil {
 		return err
 	}
-	m.signer.Tell(m.witness)
+	if err := m.signer.Tell(m.witness); err != nil {
+		return err
+	}
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, m.offer)
 	m.submitter.Drew = m.ticket.Nonces.Add
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }

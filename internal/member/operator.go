@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -41,7 +40,7 @@ func Found(c *Config) error {
 		return err
 	}
 	defer lock.Close()
-	witness, err := c.openWitness(key, trust, slog.New(slog.DiscardHandler))
+	witness, err := c.openWitness(key, trust)
 	if err != nil {
 		return err
 	}

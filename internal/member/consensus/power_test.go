@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	mathrand "math/rand/v2"
@@ -22,7 +23,7 @@ import (
 )
 
 // Four real nodes lose power together, again and again, each time at a sync drawn at random.
-// Their disks keep only what was synced, and no peer reminds them of anything.
+// Their disks keep what was synced and any of the syncs under way, and no peer reminds them of anything.
 func TestAllLosePowerAndForgetNothingThatTheyHaveSaid(t *testing.T) {
 	g := &grid{Consortium: ledgertest.Found(4, 3), t: t, histories: map[uint64][]byte{}, votes: map[string]types.BlockID{}}
 	g.Trust.Genesis.FoundedMs = time.Now().UnixMilli()
@@ -30,9 +31,9 @@ func TestAllLosePowerAndForgetNothingThatTheyHaveSaid(t *testing.T) {
 		g.sites = append(g.sites, &site{grid: g, now: time.Now, disk: vfs.NewStrictMem()})
 	}
 	for range 8 {
-		g.runUntilCut(1 + mathrand.Int64N(40))
+		g.runUntilCut(1 + mathrand.Int64N(90))
 	}
-	g.runUntilCut(100)
+	g.runUntilCut(220)
 	if len(g.histories) < 3 {
 		t.Errorf("only %d blocks were made", len(g.histories))
 	}
@@ -102,6 +103,11 @@ func (s *site) start(id uint32) *wire.Member {
 	key := s.Member(id)
 	s.db = ledgertest.Must(statedb.OpenOn(fusedFS{s.disk, s.grid}, ""))
 	signer := ledgertest.Must(OpenSigner(s.db, key, s.Trust))
+	witness := ledgertest.Must(openWitnessOn(fusedFS{s.disk, s.grid}, "witness"))
+	ledgertest.Must(0, errors.Join(ledgertest.Must(s.disk.OpenDir("")).Sync(), signer.Tell(witness)))
+	if s.db.LostWrites() || signer.IsBehindWitness() {
+		s.t.Errorf("member %d takes a loss of power for an old disk", id)
+	}
 	s.mu.Lock()
 	if _, stored := StoredBlocks(s.db); stored < s.signed {
 		s.t.Errorf("member %d signed for block %d, and has only %d", id, s.signed, stored)
@@ -199,7 +205,7 @@ func isClosed(ch chan struct{}) bool {
 	}
 }
 
-// fusedFS holds up every sync of a log once the grid's count has run out.
+// fusedFS holds up every sync of a log, a note or a witness once the grid's count has run out.
 type fusedFS struct {
 	vfs.FS
 	*grid
@@ -207,6 +213,11 @@ type fusedFS struct {
 
 func (fs fusedFS) Create(name string) (vfs.File, error) {
 	f, err := fs.FS.Create(name)
+	return fusedFile{f, fs.grid}, err
+}
+
+func (fs fusedFS) OpenReadWrite(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, options...)
 	return fusedFile{f, fs.grid}, err
 }
 
@@ -219,8 +230,12 @@ func (f fusedFile) SyncData() error {
 	if f.syncsLeft.Add(-1) == 0 {
 		close(f.cut)
 	}
-	if isClosed(f.cut) {
-		<-f.dark
+	if !isClosed(f.cut) {
+		return f.File.SyncData()
+	}
+	defer func() { <-f.dark }()
+	if mathrand.N(2) == 0 {
+		return nil
 	}
 	return f.File.SyncData()
 }

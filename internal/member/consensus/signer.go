@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ type Signer struct {
 	// cast hands consensus a vote that it did not ask for, without waiting. It is set before consensus starts.
 	cast func(*types.Vote)
 
+	storing   sync.Mutex // held while it stores, and taken before mu
+	lastWrite string     // the name of the last one; under storing
+
 	mu          sync.Mutex
 	last        memory
 	spent       position // nothing is signed here or earlier
@@ -55,12 +59,20 @@ type memory struct {
 	Skip position  // its furthest vote in a skip round, which may be after At
 }
 
+// A write is one storing of a signer's memory.
+type write struct {
+	memory
+	Name string // random
+}
+
 // position orders everything that a member signs.
 type position struct {
 	Height int64
 	Round  int32
-	Step   int8 // 1 to propose, 2 to prevote, 3 to precommit
+	Step   int8 // 0 between two heights
 }
+
+const proposeStep, prevoteStep, precommitStep = 1, 2, 3
 
 func (p position) after(q position) bool {
 	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
@@ -68,9 +80,9 @@ func (p position) after(q position) bool {
 
 func votePosition(height int64, round int32, kind cmtproto.SignedMsgType) position {
 	if kind == cmtproto.PrecommitType {
-		return position{height, round, 3}
+		return position{height, round, precommitStep}
 	}
-	return position{height, round, 2}
+	return position{height, round, prevoteStep}
 }
 
 func positionOf(vote *types.Vote) position { return votePosition(vote.Height, vote.Round, vote.Type) }
@@ -83,44 +95,51 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 	}
 	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), generation: generation, chain: ledger.ChainID(trust.ID, generation.ID())}
 	s.voters = func(int64) int { return len(trust.Genesis.GetMembers()) }
-	last, err := db.Value(signerKey)
+	return s, s.load()
+}
+
+func (s *Signer) load() error {
+	var kept write
+	last, err := s.db.Value(signerKey)
 	if last != nil {
-		err = json.Unmarshal(last, &s.last)
+		err = json.Unmarshal(last, &kept)
 	}
 	if err != nil {
-		return nil, db.MarkDamaged(fmt.Errorf("reading this member's last vote: %w", err))
+		return s.db.MarkDamaged(fmt.Errorf("reading this member's last vote: %w", err))
 	}
-	_, stored := StoredBlocks(db)
-	s.heard, err = loggedVotes(db, stored)
+	s.last, s.lastWrite = kept.memory, kept.Name
+	_, stored := StoredBlocks(s.db)
+	s.heard, err = loggedVotes(s.db, stored)
 	if err != nil {
-		return nil, db.MarkDamaged(fmt.Errorf("reading the log of votes: %w", err))
+		return s.db.MarkDamaged(fmt.Errorf("reading the log of votes: %w", err))
 	}
 	// A snapshot comes with no votes, and none is needed for the heights that it has decided.
 	if stored > 0 && int64(stored) >= s.last.At.Height {
 		s.last = memory{At: after(stored), Skip: s.last.Skip}
 	}
-	return s, nil
+	return nil
 }
 
 // after returns the position between a decided height and the next.
 func after(decided uint64) position { return position{Height: int64(decided) + 1, Round: -1} }
 
-// store syncs the signer's last signature to disk, in one write with these values.
-func (s *Signer) store(values statedb.Values) (err error) {
+// store syncs the signer's last signature to disk, in one write with these values, and tells the witness.
+// If the values rest on nothing that was written since the last call, the witness is synced at the same time.
+func (s *Signer) store(values statedb.Values, followsLast bool) (err error) {
+	s.storing.Lock()
+	defer s.storing.Unlock()
 	s.mu.Lock()
-	values[signerKey], err = json.Marshal(s.last)
-	stored := s.testimony()
+	next, copied := write{s.last, rand.Text()}, &spare{Said: s.testimony(), Values: values}
 	s.mu.Unlock()
+	values[signerKey], err = json.Marshal(next)
 	if err != nil {
 		return err
 	}
-	if err := s.db.PutAll(values); err != nil {
-		return err
+	if followsLast {
+		copied.Follows = s.lastWrite
 	}
-	if !s.witness.isAheadOf(stored) {
-		s.witness.set(stored)
-	}
-	return nil
+	s.lastWrite = next.Name
+	return s.witness.follow(copied, func() error { return s.db.PutAll(values) })
 }
 
 // Spend makes the signer sign nothing more at or below a height that is known to be decided.
@@ -140,7 +159,7 @@ func (s *Signer) VoteAbove(decided uint64) error {
 		s.last = memory{At: after(decided)}
 	}
 	s.mu.Unlock()
-	return s.store(statedb.Values{})
+	return s.store(statedb.Values{}, false)
 }
 
 var errSpent = errors.New("this member has signed here or later, or has lost its disk and may not sign here")
@@ -156,7 +175,7 @@ func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err er
 		return errSpent
 	}
 	text := func() []byte { return types.ProposalSignBytes(chain, proposal) }
-	proposal.Signature, err = s.sign(position{proposal.Height, proposal.Round, 1}, &proposal.Timestamp, text)
+	proposal.Signature, err = s.sign(position{proposal.Height, proposal.Round, proposeStep}, &proposal.Timestamp, text)
 	return err
 }
 

@@ -47,7 +47,7 @@ func vote(s *Signer, height int64, round int32, kind cmtproto.SignedMsgType, blo
 		hash := bytes.Repeat([]byte{block}, 32)
 		v.BlockID = cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
 	}
-	if s.SignVote(s.chain, v) != nil || s.store(statedb.Values{}) != nil {
+	if s.SignVote(s.chain, v) != nil || s.store(statedb.Values{}, false) != nil {
 		return nil
 	}
 	data, _ := v.Marshal()

@@ -28,7 +28,7 @@ func TestWildClocksNeitherStopTheLedgerNorMoveItsTime(t *testing.T) {
 			s.now = c.Agreed
 		}
 		for before := len(g.histories); len(g.histories) < before+4; {
-			g.runUntilCut(100) // which fails the test if the ledger stops
+			g.runUntilCut(220) // which fails the test if the ledger stops
 		}
 		var newest int64
 		for _, s := range g.sites {

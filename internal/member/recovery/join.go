@@ -70,7 +70,9 @@ func (r *Recovery) setIntact(intact bool) {
 func (r *Recovery) inspectFolder() error {
 	generation := r.Replica.Generation()
 	if r.Ticket.isIn(generation.Plan()) {
-		r.Signer.ResetWitness()
+		if err := r.Signer.ResetWitness(); err != nil {
+			return err
+		}
 		if err := markIntact(r.Dir, r.Replica.DB, generation.ID()); err != nil {
 			return err
 		}
@@ -145,7 +147,9 @@ func (r *Recovery) joinAbove(height uint64) error {
 	if err := r.Signer.VoteAbove(height); err != nil {
 		return err
 	}
-	r.Signer.ResetWitness()
+	if err := r.Signer.ResetWitness(); err != nil {
+		return err
+	}
 	if err := markIntact(r.Dir, r.Replica.DB, r.Replica.Generation().ID()); err != nil {
 		return err
 	}

@@ -178,7 +178,7 @@ func TestAWitnessShowsASnapshotThatLacksEvenOneVote(t *testing.T) {
 		s := newStart(t, m, t.TempDir())
 		witness := lt.Must(consensus.OpenWitness(path))
 		t.Cleanup(func() { witness.Close() })
-		s.Signer.Tell(witness)
+		lt.Must(0, s.Signer.Tell(witness))
 		current := &wire.LastVotes{Height: c.At.Height}
 		lt.Must(0, errors.Join(s.inspectFolder(), s.hearFrom(slices.Repeat([]*wire.LastVotes{current}, 3)...)))
 		return s
@@ -207,9 +207,9 @@ func (d *disaster) witnessVote(id int, height uint64) {
 	d.t.Cleanup(func() { witness.Close() })
 	lost, _ := membertest.Replica(d.t, d.Consortium, uint32(id))
 	signer := lt.Must(consensus.OpenSigner(lost.DB, lost.Key, lost.Trust))
-	signer.Tell(witness)
+	lt.Must(0, signer.Tell(witness))
 	lt.Must(0, signer.VoteAbove(height-1))
-	d.members[id].Signer.Tell(witness)
+	lt.Must(0, d.members[id].Signer.Tell(witness))
 }
 
 // F360

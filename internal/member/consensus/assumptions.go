@@ -13,7 +13,7 @@ import (
 //
 //  1. Its write-ahead log is the private field "wal", which it leaves alone if that is set (patch.go).
 //     TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther
-//  2. A signature leaves the process only after it has been passed to that log's WriteSync (votelog.go).
+//  2. A vote leaves the process only after it has been passed to that log's WriteSync (votelog.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
 //  3. It syncs its stores only to order their writes, so one ordered log with no syncs will do (stores.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid

@@ -225,3 +225,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-outside-check-again](2027-01-09-the-outside-check-again.md) | the whole outside check on version 3, the cause of each failure, and the changes to its scenarios |
 | [the-last-check](2027-01-10-the-last-check.md) | what held after the last fix of version 3, what did not, and what was not run |
 | [not-yet-reproduced](2027-01-09-not-yet-reproduced.md) | faults and eased checks that are known only from reading, and leads |
+| [one-page-to-accept](2027-01-10-one-page-to-accept.md) | why every operator accepts that a model may recognise its hospital, what the fingerprint covers, and which columns are refused |

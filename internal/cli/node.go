@@ -142,7 +142,7 @@ func (a *App) PrintInit(f *NodeFiles, name string, trust *identity.Trust) error 
 	}{*f.Config, name, trust.Genesis.Name, identity.Fingerprint(trust.ID)}
 	enrol := ""
 	if f.party == "hospital" {
-		enrol = fmt.Sprintf("enrol its records with \"tallyboard hospital enrol --config %s\", ", made.Config)
+		enrol = fmt.Sprintf("accept the page from \"tallyboard hospital check --config %s\" to enrol its records, ", made.Config)
 	}
 	if !a.willRun {
 		defer a.Note("Check it with \"tallyboard doctor %s --config %s\", %sand start it with \"tallyboard %[1]s run --config %[2]s\".", f.party, made.Config, enrol)

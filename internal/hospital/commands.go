@@ -16,11 +16,12 @@ type (
 	Training   = settings.Training
 	Enrolment  = enrolment.Enrolment
 	Exposure   = enrolment.Exposure
+	Page       = enrolment.Page
 	Withdrawal = enrolment.Withdrawal
 )
 
-// AnyTeam is [settings.AnyTeam].
-const AnyTeam = settings.AnyTeam
+// AnyTeam and AnyColumn are those of package settings.
+const AnyTeam, AnyColumn = settings.AnyTeam, settings.AnyColumn
 
 // Ready is [enrolment.Ready].
 const Ready = enrolment.Ready
@@ -32,9 +33,12 @@ const DefaultMaxEpsilon, DefaultMaxDelta = settings.DefaultMaxEpsilon, settings.
 func ReadConfig(path string) (*Config, error) { return settings.ReadConfig(path) }
 
 // Enrol is [enrolment.Enrol].
-func Enrol(ctx context.Context, cfg *Config, tell func(*Exposure)) ([]Enrolment, error) {
-	return enrolment.Enrol(ctx, cfg, tell)
+func Enrol(ctx context.Context, cfg *Config, accepted []string, tell func(*Exposure)) ([]Enrolment, error) {
+	return enrolment.Enrol(ctx, cfg, accepted, tell)
 }
+
+// Pages is [enrolment.Pages].
+func Pages(ctx context.Context, cfg *Config) ([]*Page, error) { return enrolment.Pages(ctx, cfg) }
 
 // Assess is [enrolment.Assess].
 func Assess(ctx context.Context, cfg *Config) ([]*Exposure, error) { return enrolment.Assess(ctx, cfg) }

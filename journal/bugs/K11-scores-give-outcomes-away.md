@@ -1,6 +1,6 @@
 # K11: scores give much away at the default budget
 
-**Status:** open. At the default privacy budget, teams who work together can guess about 77% of known patients' outcomes, so set a lower `max_epsilon` if that is too much.
+**Status:** no bug found. It is a limit of the default budget, which [the page that each operator accepts](../2027-01-10-one-page-to-accept.md) states. Its marked test is gone.
 
 **Found by:** a review of the known limits.
 

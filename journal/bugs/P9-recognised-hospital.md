@@ -1,6 +1,6 @@
 # P9: a model that recognises a hospital's records reads its overall result
 
-**Status:** open. A model that can recognise a hospital's records can read that hospital's overall result, whatever the noise; no scheme prevents that, so a hospital whose records stand out from the public sample enrols only if its operator overrules the refusal.
+**Status:** no bug found. It is a limit that no scheme lifts, and every operator now [accepts it](../2027-01-10-one-page-to-accept.md) before enrolling. The refusal that is described below gave false comfort, and is gone with its tests.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 

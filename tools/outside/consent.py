@@ -9,8 +9,8 @@ from scenarios import SHARP_NOISE, churn, expect, scenario
 from selftest import caught_by
 
 
-def enrol(clients, hospital, **notes):
-    return clients.call("enrol", "hospital", "enrol", folder=hospital, party=hospital, at_node=hospital, timeout=10, **notes)
+def enrol(clients, hospital, *flags, **notes):
+    return clients.call("enrol", "hospital", "enrol", *flags, folder=hospital, party=hospital, at_node=hospital, timeout=10, **notes)
 
 
 @scenario
@@ -36,10 +36,13 @@ def enrolment(c, clients, rng):
     clients.submit("t0", "exact", deadline=("302", 40))
     for hospital, text in whole.items():
         write(f"{hospital}/exact-test.csv", text)
+    accepting = {hospital: c.accepting(hospital) for hospital in late}
     with c.fault("cut_off", late[:1]):
-        enrol(clients, late[0], must_fail="302")
+        enrol(clients, late[0], accepting[late[0]], must_fail="302")
+    enrol(clients, late[1], must_fail="302")
+    enrol(clients, late[1], accepting[late[0]], must_fail="302")
     c.history.write("enrolled", asked=c.hospitals[:5], shown=c.run("challenge", "show", "exact")["hospitals"])
-    enrolling = clients.in_background(each, lambda h: until(lambda: "error" not in enrol(clients, h), 120), late, at_once=1)
+    enrolling = clients.in_background(each, lambda h: until(lambda: "error" not in enrol(clients, h, accepting[h]), 120), late, at_once=1)
     while enrolling.is_alive():
         churn(c, rng, 1, members=[1, 2, 4], longest=3)
     with c.fault("cut_off", late):  # so only what the commands posted can keep the team out

@@ -104,7 +104,7 @@ def late_for_a_final(c: Consortium, clients: Clients, rng: random.Random) -> Non
     def try_to_enrol(how: str) -> None:
         with c.fault(how, ["h5"]):
             write("h5/hospital.toml", whole)
-            clients.call("late enrol", "hospital", "enrol", folder="h5", at_node="h5", challenge="exact", enrols_for_the_final="h5", must_be=("66", "closed"))
+            clients.call("late enrol", "hospital", "enrol", c.accepting("h5"), folder="h5", at_node="h5", challenge="exact", enrols_for_the_final="h5", must_be=("66", "closed"))
             write("h5/hospital.toml", without)
     try_to_enrol("killed")
     try_to_enrol("emptied")
@@ -125,10 +125,11 @@ def records_set_free(c: Consortium, clients: Clients, rng: random.Random) -> Non
     c.open("used")
     clients.submit("t0", "used")
     c.admit("later", noise=SHARP_NOISE, edit=lambda table, hospital: table.update(c.tables["unopened", "test", hospital]))
+    accepting = {hospital: c.accepting(hospital) for hospital in c.hospitals}
     def offer(name: str, **notes) -> None:
         for hospital in c.hospitals:
             shutil.copy(f"{hospital}/{name}-test.csv", f"{hospital}/later-test.csv")
-            clients.call("enrol again", "hospital", "enrol", folder=hospital, at_node=hospital, **notes)
+            clients.call("enrol again", "hospital", "enrol", accepting[hospital], folder=hospital, at_node=hospital, **notes)
     with c.fault("unreliable", c.hospitals):
         offer("unopened", must_fail="43")
         for name in ("used", "unopened"):

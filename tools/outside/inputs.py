@@ -68,7 +68,7 @@ def frozen_encoder(c: Consortium, clients: Clients, rng: random.Random) -> None:
     table = read("h1/exact-test.csv")
     header, rows = table.split("\n", 1)
     write("h1/exact-test.csv", ",".join(f"other_{name}" if place > 3 else name for place, name in enumerate(header.split(","))) + "\n" + rows)
-    clients.call("enrol", "hospital", "enrol", folder="h1", at_node="h1", party="h1", must_fail="422")
+    clients.call("enrol", "hospital", "enrol", c.accepting("h1"), folder="h1", at_node="h1", party="h1", must_fail="422")
     write("h1/exact-test.csv", table)
     weather(c, clients, rng, 0.7)
     hand_over(c, clients, rng, rng.choice(c.members))

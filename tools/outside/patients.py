@@ -23,7 +23,7 @@ def make_alike(table, hospital, classes=3):
 
 def allow_faint_noise(c):
     for hospital in c.hospitals[:5]:
-        write(f"{hospital}/hospital.toml", "max_epsilon = 30\nallow_recognisable_records = true\nallow_look_alike_records = true\n" + read(f"{hospital}/hospital.toml"))
+        write(f"{hospital}/hospital.toml", "max_epsilon = 30\nallow_look_alike_records = true\n" + read(f"{hospital}/hospital.toml"))
 
 
 def admit_with_withdrawals(c, **terms):

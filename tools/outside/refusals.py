@@ -25,7 +25,7 @@ def try_to_enrol(c: Consortium, clients: Clients, hospital: str) -> None:
     about, cause, challenge, name, changes = FLAWS[c.hospitals.index(hospital)]
     sound = read(f"{hospital}/{name}")
     write(f"{hospital}/{name}", functools.reduce(lambda text, change: text.replace(*change), changes.items(), sound))
-    error = clients.call("enrol", "hospital", "enrol", folder=hospital, at_node=hospital, party=hospital).get("error")
+    error = clients.call("enrol", "hospital", "enrol", c.accepting(hospital), folder=hospital, at_node=hospital, party=hospital).get("error")
     c.history.write("refusal", about=about, cause=cause, error=error, on_the_ledger=hospital in (c.run("challenge", "show", challenge)["hospitals"] or []))
     write(f"{hospital}/{name}", sound)
 

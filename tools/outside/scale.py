@@ -58,8 +58,7 @@ def thousand_nodes(c: Consortium, clients: Clients, rng: random.Random) -> None:
         os.makedirs(hospital)
         c.share_a_machine(hospital, c.hospitals[int(hospital[1:]) % 5])
         c.run("keygen", "hospital", hospital, folder=hospital)
-        c.run("hospital", "init", hospital, "--key", f"{hospital}.key", "--cores", 1, "--monitor", c.monitor(hospital),
-              "--allow-recognisable-records", folder=hospital)  # as some of so many are by chance
+        c.run("hospital", "init", hospital, "--key", f"{hospital}.key", "--cores", 1, "--monitor", c.monitor(hospital), folder=hospital)
     each(set_up, crowd)
     for first in range(0, len(crowd), 100):
         each(lambda m, some=crowd[first:first + 100]: c.run("member", "admit", "hospital", *[f"../{h}/{h}.card" for h in some], folder=m), c.members[:c.f + 1])

@@ -29,8 +29,8 @@ for h in h1 h2 h3 h4 h5; do
 	cp $h/$h.card .
 	as_member member admit hospital $h.card
 	printf '%s\n' age,stay,prior,readmitted 20,1,0,no 21,1,0,no 80,1,0,yes >$h/test.csv
-	(cd $h && cp ../trust.json . && tallyboard hospital init $h --key $h.key --trust trust.json --cores 1 --one-row-per-patient --allow-recognisable-records --allow-exact-counts --join readmission=test.csv --monitor 127.0.0.1:741${h#h})
-	(cd $h && tallyboard hospital enrol)
+	(cd $h && cp ../trust.json . && tallyboard hospital init $h --key $h.key --trust trust.json --cores 1 --one-row-per-patient --allow-exact-counts --join readmission=test.csv --monitor 127.0.0.1:741${h#h})
+	(cd $h && tallyboard hospital enrol --accept "$(tallyboard hospital check | sed -n 's/^Fingerprint: //p')")
 	if [ $h = h1 ]; then
 		(cd $h && node=hospital bash -e ../block2.sh)
 	else

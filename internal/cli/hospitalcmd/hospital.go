@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,54 +75,28 @@ func (a *app) hospitalRun() *cobra.Command {
 	return cmd
 }
 
-func (a *app) hospitalCheck() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "check",
-		Short: "Say what scores and training could show of the listed sets, and enrol nothing",
-		Long: `Say what scores and training could show of each set: the challenge's privacy budget, whether the features can be
-told from the public sample's and by which columns, and how many other records hide them in the worst cohort.
-It enrols nothing, and nothing about the records leaves this machine. Run it before "tallyboard hospital enrol".`,
-		Args: cobra.NoArgs,
-	}
-	config, patience := configFlag(cmd), patienceFlag(cmd)
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
-		cfg.Patience = patience()
-		exposures, err := hospital.Assess(cmd.Context(), cfg)
-		if len(exposures) == 0 || (a.JSON && err != nil) { // stdout takes one JSON value, and a failure's is its error
-			return cmp.Or(err, fmt.Errorf("%s lists no set that is not retired; add a [[challenge]] table with name and records", *config))
-		}
-		return errors.Join(err, a.Print(exposures, func(w io.Writer) {
-			for _, e := range exposures {
-				fmt.Fprintln(w, e.Panel)
-				for _, note := range e.Notes {
-					cli.Wrap(w, "  - ", note+".")
-				}
-				for _, warning := range e.Warnings {
-					cli.Wrap(w, "  - ", "WARNING: "+warning+".")
-				}
-			}
-		}))
-	})
-	return cmd
-}
-
 func (a *app) hospitalEnrol() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "enrol",
 		Short: "Put the listed records and their policies into effect, on the ledger",
 		Long: `Check the listed records, and commit to them on the ledger, each set together with its approved teams or its policy
 for training. Run it after every change to those, whether or not the node is running. It succeeds once the ledger
-has everything, and is safe to run again.`,
+has everything, and is safe to run again.
+
+New or corrected records, and a larger budget for training, need --accept with the fingerprint of the page that
+"tallyboard hospital check" writes for their challenge.`,
 		Args: cobra.NoArgs,
 	}
 	config, patience := configFlag(cmd), patienceFlag(cmd)
+	accepted := cmd.Flags().StringArray("accept", nil, "accept the page with this `FINGERPRINT`; give one for each challenge, in one list or by repeating the flag")
 	thenRun := a.RunFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		if len(cfg.Challenges) == 0 {
 			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", *config)
 		}
 		cfg.Patience = patience()
-		enrolments, err := hospital.Enrol(cmd.Context(), cfg, func(e *hospital.Exposure) {
+		fingerprints := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(*accepted, " "), ",", " ")))
+		enrolments, err := hospital.Enrol(cmd.Context(), cfg, fingerprints, func(e *hospital.Exposure) {
 			for _, note := range e.Notes {
 				a.Note("%s: %s.", e.Panel, note)
 			}

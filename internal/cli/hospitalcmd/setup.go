@@ -45,12 +45,14 @@ func settingsFlags(cmd *cobra.Command, files *cli.NodeFiles) func(name string) (
 	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
 	cmd.Flags().BoolVar(&cfg.AllowUnprovedModels, "allow-unproved-models", false, "also join challenges that admit models with no proof of inference, which could signal past the noise what records are here")
 	cmd.Flags().BoolVar(&cfg.AllowLargeModels, "allow-large-models", false, "also join challenges whose models can take gigabytes of memory: files of over 128 MiB, or scans")
-	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, or cannot be compared with one, so that a model could read this hospital's overall result")
+	cmd.Flags().StringSliceVar(&cfg.UnusualColumns, "unusual-columns", nil, "the `COLUMNS` that really are empty here, or far off the public sample's, or * for any")
 	cmd.Flags().BoolVar(&cfg.AllowLookAlikeRecords, "allow-look-alike-records", false, "also enrol a set that seems to hold patients of another under other ids")
 	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "enrol no test or training set with a larger privacy budget (default 8)")
 	cmd.Flags().Float64Var(&cfg.MaxDelta, "max-delta", 0, "nor with a larger delta (default 1e-6)")
 	cmd.Flags().StringVar(&cfg.IDColumn, "id-column", "", "the `NAME` of the column of patients' ids (default: id)")
 	cmd.Flags().BoolVar(&cfg.OneRowPerPatient, "one-row-per-patient", false, "also enrol sets with no ids: you state that every row, in all sets, is another patient")
+	cmd.Flags().Bool("allow-recognisable-records", false, "")
+	_ = cmd.Flags().MarkHidden("allow-recognisable-records") // it allows nothing, since every operator accepts that risk
 	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
 	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
@@ -174,7 +176,7 @@ Put a code of several lines in quotes, or give - to read it from the standard in
 			if err != nil {
 				return err
 			}
-			const next = `Back up the key. Once the hospital is admitted, read what "tallyboard hospital check" says, and run "tallyboard hospital enrol --run".`
+			const next = `Back up the key. Once the hospital is admitted, have the page from "tallyboard hospital check" signed, and run "tallyboard hospital enrol --accept FINGERPRINT --run".`
 			return a.PrintAsked("hospital", name, trust, asked, next, [2]string{"key", files.Key}, [2]string{"settings", *files.Config})
 		})
 	}

@@ -40,30 +40,32 @@ func (a *app) checkRehearsal(ctx context.Context, challengeFile, recordsFolder s
 	return a.Print(refusals, func(w io.Writer) { writeRefusals(w, refusals) })
 }
 
-// writeRefusals gives each reason once, under all the hospitals that have it.
 func writeRefusals(w io.Writer, r *local.Refusals) {
 	if len(r.Reasons) == 0 {
-		fmt.Fprintf(w, "On their default settings, all %d hospitals would enrol.\n", r.Hospitals)
-		return
+		fmt.Fprintf(w, "On their default settings, all %d hospitals would enrol, once their operators have accepted the page from \"tallyboard hospital check\".\n", r.Hospitals)
+	} else {
+		fmt.Fprintf(w, "On their default settings, %d of the %d hospitals would refuse to enrol.\n", len(r.Reasons), r.Hospitals)
 	}
-	fmt.Fprintf(w, "On their default settings, %d of the %d hospitals would refuse to enrol.\n", len(r.Reasons), r.Hospitals)
-	var reasons []string
+	writeByHospital(w, r.Reasons)
+	if len(r.Advice) > 0 {
+		fmt.Fprintln(w, "Their operators would also be told:")
+	}
+	writeByHospital(w, r.Advice)
+}
+
+// writeByHospital gives each text once, under all the hospitals that have it.
+func writeByHospital(w io.Writer, byHospital map[string][]string) {
+	var texts []string
 	holders := map[string][]string{}
-	for _, name := range slices.Sorted(maps.Keys(r.Reasons)) {
-		for _, reason := range r.Reasons[name] {
-			if holders[reason] == nil {
-				reasons = append(reasons, reason)
+	for _, name := range slices.Sorted(maps.Keys(byHospital)) {
+		for _, text := range byHospital[name] {
+			if holders[text] == nil {
+				texts = append(texts, text)
 			}
-			holders[reason] = append(holders[reason], name)
+			holders[text] = append(holders[text], name)
 		}
 	}
-	for _, reason := range reasons {
-		cli.Wrap(w, "  - ", cli.Few(holders[reason])+": "+reason)
-	}
-	if len(r.Cures) > 0 {
-		fmt.Fprintln(w, "With all of these changes to the challenge, their check would tell none from the sample:")
-	}
-	for _, cure := range r.Cures {
-		fmt.Fprintln(w, "  "+cure.Words)
+	for _, text := range texts {
+		cli.Wrap(w, "  - ", cli.Few(holders[text])+": "+text)
 	}
 }

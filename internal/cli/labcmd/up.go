@@ -32,9 +32,9 @@ By default there are two challenges on synthetic records, with sample data and s
 For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital,
 or a folder of images, or a folder or .zip file of patients with named inputs.
 Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
-Hospitals here enrol any records, even with no ids or no public sample, and join any training job. They allow any
+Hospitals here accept their pages, enrol any records, even with no ids or in odd units, and join any training job. They allow any
 privacy budget, exact counts and unproved models where the challenge asks for them. Real ones refuse those by default,
-so it first says which would, and why, and which coarser scales would hide them among the sample. --check stops there.`,
+so it first says which would, and why. --check stops there.`,
 		Args: cobra.NoArgs,
 	}
 	var dir string

@@ -40,7 +40,7 @@ type Difference struct {
 // Of large images and signals it sees only the mean, the least and the greatest value.
 // If a has scales, it sees both sets as a model would, rounded to those.
 func Distinguish(a, b *Set) *Difference {
-	a, b = Compared(a), Compared(b)
+	a, b = compared(a), compared(b)
 	names := a.Schema.Features
 	rows := [2][][]float32{rounded(a, a.Schema.Scales), rounded(b, a.Schema.Scales)}
 	if min(len(rows[0]), len(rows[1])) < fewestCompared {
@@ -90,8 +90,8 @@ func marksAPart(evidence [2][]float64) bool {
 	return shares[0] >= max(tellingPart, rarerBy*shares[1]) && shares[0]*float64(fewest) >= fewestInPart
 }
 
-// Compared returns a copy of all that [Distinguish] reads of a set, which gives the same answers: some of its rows, from all through it.
-func Compared(s *Set) *Set {
+// compared returns a copy of all that is held against a sample: some of its rows, from all through it.
+func compared(s *Set) *Set {
 	if s.Stored != nil {
 		s = s.Stored.summary
 	}

@@ -25,6 +25,12 @@ func (st *standing) hasNewPolicy() bool {
 	return !bytes.Equal(wire.Encode(st.policyToPost()), wire.Encode(st.consent.GetPolicy()))
 }
 
+// widensPolicy reports whether training could show more of a patient than under the ledger's policy. Which teams train makes no difference to that.
+func (st *standing) widensPolicy() bool {
+	next, posted := st.policyToPost(), st.consent.GetPolicy()
+	return next.GetBudget() > posted.GetBudget() || (next.GetExactSums() && !posted.GetExactSums())
+}
+
 // checkPolicy refuses a training budget that grows beyond the limits. One that the ledger has already may stay.
 func (st *standing) checkPolicy() error {
 	if budget := st.policyToPost().GetBudget(); budget > st.consent.GetPolicy().GetBudget() {
@@ -37,7 +43,7 @@ func (st *standing) checkPolicy() error {
 // no longer listed is withdrawn, so that no job waits for it.
 func (r *registrar) postPolicies(ctx context.Context, standings []*standing) (posted bool, _ error) {
 	for _, st := range standings {
-		if st.enrolment == nil || !st.hasNewPolicy() || st.checkPolicy() != nil { // a survey reports that
+		if st.enrolment == nil || !st.hasNewPolicy() || st.checkPolicy() != nil || (st.widensPolicy() && r.checkAccepted(ctx, st) != nil) { // a survey reports those
 			continue
 		}
 		posting, cancel := r.site.Limit(ctx, 1)

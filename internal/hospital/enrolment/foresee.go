@@ -19,11 +19,11 @@ import (
 type Foresight struct {
 	// Refusals are its reasons not to enrol them.
 	Refusals []string
-	// Compared has what was held against the sample, of each set.
-	Compared []*records.Set
+	// Advice says how any of them stand out from the sample.
+	Advice []string
 }
 
-// Foresee makes every check of [Enrol] that needs neither a ledger nor the hospital's other challenges. It is for a rehearsal, in which
+// Foresee makes every check of [Enrol] that needs no ledger, no acceptance and none of the hospital's other challenges. It is for a rehearsal, in which
 // the organiser holds the records. The sample may be nil.
 func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set, joined settings.Challenge) (*Foresight, error) {
 	listed, err := settings.Listings([]settings.Challenge{joined})
@@ -45,23 +45,15 @@ func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set,
 		}
 		problems = errors.Join(problems, st.mayEnrol(append(enrolled, st)), st.checkProtection(), st.set.CheckSize(0))
 		st.enrolment, enrolled = st.set.AsEnrolled(), append(enrolled, st)
-		problems = errors.Join(problems, f.compare(st, sample))
+		compared := compare(st.set, sample)
+		problems = errors.Join(problems, compared.checkColumns(st.Limits))
+		if standsOut, advice := compared.advice(); standsOut {
+			f.Advice = append(f.Advice, advice)
+		}
 	}
+	f.Advice = settings.Distinct(f.Advice)
 	if problems != nil {
 		f.Refusals = settings.Distinct(strings.Split(problems.Error(), "\n"))
 	}
 	return f, nil
-}
-
-func (f *Foresight) compare(st *standing, sample *records.Set) error {
-	if sample == nil {
-		return allowFeatures(st.Limits, nil, nil)
-	}
-	defer st.set.Read()()
-	f.Compared = append(f.Compared, records.Compared(st.set.Records))
-	d := differenceOf(st.set, sample)
-	if d != nil && d.Telling {
-		return errors.New(describeDifference(d) + ", so a model could read this hospital's overall results")
-	}
-	return allowFeatures(st.Limits, d, nil)
 }

@@ -133,11 +133,11 @@ func (r *registrar) checkEnrolled(ctx context.Context, st *standing, all []*stan
 	if refused.LookAlikeRecords {
 		err = cmp.Or(err, st.avoidsLikeIDs(earlier))
 	}
+	if err == nil && refused.RecognisableRecords {
+		err = r.withSample(ctx, st.set).checkAlike()
+	}
 	if err == nil && r.onCommand { // a node's gate does this
 		_, err = st.holding().leaveOut(r.withdrawn, holdingsOf(all))
 	}
-	if err != nil {
-		return err
-	}
-	return r.checkFeatures(ctx, st)
+	return err
 }

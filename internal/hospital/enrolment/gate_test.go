@@ -78,15 +78,12 @@ func TestEveryConsentAndLimitHoldsForEveryKindOfWork(t *testing.T) {
 		"allow_exact_counts = false": training, "allow_unproved_models = false": training, "allow_large_models = false": training, "allow_other_subgroups = false": training,
 		"allow_recognisable_records = false": "", "allow_look_alike_records = false": "", "allow_outgrown_key = false": "", "one_row_per_patient = false": "",
 		"max_epsilon = 0.5": "", "max_epsilon = 0": "", "max_epsilon = -0.0": "", "max_epsilon = nan": "", "max_delta = 1e-9": "", "max_delta = 0": "", onlyInTheTable: "",
-		"max_epsilon = 9": all,
+		"max_epsilon = 9": all, "allow_recognisable_records = true": all,
 	} {
 		enrolled, name := sets(line), strings.Fields(line)[0]
 		texts := []string{top + table + line}
 		if line != onlyInTheTable {
 			texts = append(texts, strings.Replace(top, name, line+"\n#", 1)+table)
-		}
-		if name == "allow_recognisable_records" {
-			texts = append(texts, strings.Replace(top, name, "#", 1)+table)
 		}
 		for _, text := range texts {
 			for _, way := range []string{"running", "stopped", "linked"} {
@@ -140,14 +137,13 @@ func TestNoJobWaitsForATrainingSetThatIsOverALimit(t *testing.T) {
 	}
 }
 
-// J2.
-func TestATrainingSetThatStandsOutIsRefused(t *testing.T) {
+func TestATrainingSetInAnotherUnitIsRefusedAndOneThatOnlyStandsOutIsNot(t *testing.T) {
 	spec := ht.Spec("sepsis")
 	sample := lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().Load(t.Context(), ht.WriteFile(t, "sample.csv", patients("public", 0)), form.TestPanel("sepsis"), spec))
-	for from, standsOut := range map[int]bool{0: false, 1000: true} {
+	for from, want := range map[int][2]bool{0: {false, false}, 90: {true, false}, 1000: {true, true}} {
 		f := lt.Must(Foresee(t.Context(), spec, sample.Records, settings.Challenge{Name: "sepsis", Training: settings.Training{Records: ht.WriteFile(t, "training.csv", patients("p", from))}}))
-		if strings.Contains(fmt.Sprint(f.Refusals), "can be told from the public sample") != standsOut {
-			t.Errorf("from %d, it is refused for %q", from, f.Refusals)
+		if [2]bool{len(f.Advice) > 0, strings.Contains(fmt.Sprint(f.Refusals), "another unit")} != want {
+			t.Errorf("from %d, it is told %q and refused for %q", from, f.Advice, f.Refusals)
 		}
 	}
 }

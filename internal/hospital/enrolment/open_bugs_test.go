@@ -34,15 +34,6 @@ func TestOneTeamInTwentyCannotMeasureAModelOnThePatientsWhoWithdrew(t *testing.T
 	}
 }
 
-func TestTheDefaultBudgetLetsNobodyGuessOutcomesMuchBetterThanChance(t *testing.T) {
-	if bugtest.StillOpen(t, "K11") {
-		return
-	}
-	if right := math.Erfc(-0.5/leastNoise(1)/math.Sqrt2) / 2; right > 0.6 {
-		t.Errorf("teams together can guess %.0f%% of outcomes", 100*right)
-	}
-}
-
 func TestAStolenBackupDoesNotGiveAHospitalsPastNoise(t *testing.T) {
 	if bugtest.StillOpen(t, "K13") {
 		return

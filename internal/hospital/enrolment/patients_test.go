@@ -156,7 +156,7 @@ func TestAPatientWithdrawsWhileTheLedgerIsStopped(t *testing.T) {
 // N4.
 func TestACommandKeepsReportFalseWithoutTheLedger(t *testing.T) {
 	cfg := offline(t, "report = false\n")
-	_, err := Enrol(t.Context(), cfg, nil)
+	_, err := Enrol(t.Context(), cfg, nil, nil)
 	ht.WantError(t, err, "nothing was posted")
 	cfg.Challenges[0].Report = nil
 	r := lt.Must(openRegistrar(cfg, nil))

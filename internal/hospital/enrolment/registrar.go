@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/history"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
@@ -26,16 +25,20 @@ type registrar struct {
 	heavyBytes int // of the settings at the start
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
+	// A command has its settings, the fingerprints that its operator accepts, and the pages that it has written, by challenge.
+	command  *settings.Config
+	accepted []string
+	pages    map[string]*Page
 	// tell is given the exposure of each set, before it is enrolled.
 	tell   func(*Exposure)
 	draft         // of the settings, if it is on command
 	memo   memo   // as the last survey found it
 	roster uint32 // the latest that was known as that began
 
-	files    map[string]recordsFile         // by panel
-	samples  sync.Map                       // the files of the listed challenges' public samples, by hash
-	unjoined map[string]*ledger.View        // by challenge
-	compared map[string]*records.Difference // see comparedFolder
+	files    map[string]recordsFile  // by panel
+	samples  sync.Map                // the files of the listed challenges' public samples, by hash
+	unjoined map[string]*ledger.View // by challenge
+	compared map[string]comparison   // with the public sample, by challenge and commitment
 	// slowSamples has the refusal, by challenge, of each sample that has spent its time, so that no later try spends it again.
 	slowSamples sync.Map
 	joined      joinings
@@ -46,7 +49,7 @@ type registrar struct {
 func newRegistrar(s *site.Site, m *history.Memory, cfg *settings.Config) *registrar {
 	return &registrar{
 		site: s, memory: m, loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), cores: cfg.UsableCores(), heavyBytes: cfg.HeavyBytes(),
-		compared: map[string]*records.Difference{}, files: map[string]recordsFile{}, unjoined: map[string]*ledger.View{}, joined: joinings{teams: map[string][]string{}}, approvalHolds: map[string]uint32{},
+		compared: map[string]comparison{}, files: map[string]recordsFile{}, unjoined: map[string]*ledger.View{}, joined: joinings{teams: map[string][]string{}}, approvalHolds: map[string]uint32{},
 	}
 }
 
@@ -67,6 +70,7 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 	}
 	r := newRegistrar(s, m, cfg)
 	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
+	r.command, r.pages = cfg, map[string]*Page{}
 	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
 	r.draft = draft{withdrawn: withdrawn, replaces: cfg.WithdrawnReplaces}.telling(listed)
 	if err := m.HeedSettings(cfg.Path, listed); err != nil {

@@ -103,6 +103,9 @@ func (r *registrar) survey(ctx context.Context, listed []settings.Listing, hurry
 		if st.IsScored() && (st.problem == nil || (st.problem == errUnenrolled && st.enrolment == nil)) {
 			st.problem = cmp.Or(r.checkApproval(ctx, st, standings, hurry), st.problem)
 		}
+		if r.onCommand && (st.problem == nil || st.problem == errUnenrolled) && (!st.set.Matches(st.enrolment) || st.widensPolicy()) {
+			st.problem = cmp.Or(r.checkAccepted(ctx, st), st.problem)
+		}
 	}
 	return standings, nil
 }

@@ -26,10 +26,11 @@ type Limits struct {
 	// off because one run can then take up to 16 GiB, beyond memory_mib. Set it if the machine has the memory that the refusal states. See
 	// journal/2027-01-08-one-record-a-call.md.
 	AllowLargeModels bool `toml:"allow_large_models,omitempty"`
-	// AllowRecognisableRecords also enrols a set whose features can be told from the public sample's, or cannot be compared with one, so an
-	// unusual hospital can take part. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
-	// five hospitals, one score gave an accuracy of 0.600 as 0.596. Set it only if that result may be known. See journal/bugs/P9-recognised-hospital.md.
+	// AllowRecognisableRecords allows nothing, since every operator accepts that risk. Written as false, it keeps a set that stands out from the sample out of all work.
 	AllowRecognisableRecords bool `toml:"allow_recognisable_records,omitempty"`
+	// UnusualColumns may be empty, or far off the public sample's, as the ages at a children's hospital are. It is empty because such a column is more often
+	// a mistake in an export, which would spoil every score. Name one once you have checked it, or give [AnyColumn]. See journal/2027-01-10-one-page-to-accept.md.
+	UnusualColumns []string `toml:"unusual_columns,omitempty"`
 	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids, and so overrules a false alarm. The gain was not
 	// measured. It is off because many exports number their rows afresh, and the same patients would be enrolled twice, for good. Set it only if they
 	// really are other patients. See journal/bugs/P5-same-patients-new-ids.md.
@@ -55,6 +56,9 @@ type Limits struct {
 	// Refused has each allowance that the file says is false. That also stops a set which an earlier version enrolled without asking for it.
 	Refused Allowances[bool] `toml:"-"`
 }
+
+// AnyColumn, among the unusual ones, stands for them all.
+const AnyColumn = "*"
 
 // DefaultMaxEpsilon and DefaultMaxDelta stand for limits that are left out.
 const DefaultMaxEpsilon, DefaultMaxDelta = challenge.UsualEpsilon, challenge.DefaultDelta

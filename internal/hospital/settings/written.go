@@ -88,6 +88,9 @@ func (l Limits) under(top Limits) Limits {
 		}
 	}
 	l.MaxEpsilon, l.MaxDelta, l.IDColumn = cmp.Or(l.MaxEpsilon, top.MaxEpsilon), cmp.Or(l.MaxDelta, top.MaxDelta), cmp.Or(l.IDColumn, top.IDColumn)
+	if l.UnusualColumns == nil {
+		l.UnusualColumns = top.UnusualColumns
+	}
 	return l
 }
 

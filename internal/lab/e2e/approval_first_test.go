@@ -36,7 +36,7 @@ func TestAHospitalThatPostsItsListLateReportsForNoOtherTeam(t *testing.T) {
 	c.approveOnly(strict, c.Teams[1])
 	s := c.submitAs(0, k.linear(0))
 	c.restart(strict)
-	c.fail("not on this hospital's list: "+c.Teams[0].Name+";", "hospital", "enrol", "--config", strict.Config())
+	c.fail("not on this hospital's list: "+c.Teams[0].Name+";", "hospital", "enrol", "--config", strict.Config(), c.accepting(strict))
 	if t.Failed() {
 		return
 	}
@@ -68,7 +68,7 @@ func TestALatecomerDoesNotEnrolBesideATeamThatItHasNotListed(t *testing.T) {
 	}
 
 	c.approveOnly(late, c.Teams[:2]...)
-	c.succeed("sepsis", "hospital", "enrol", "--config", late.Config())
+	c.succeed("sepsis", "hospital", "enrol", "--config", late.Config(), c.accepting(late))
 	c.restart(late)
 	c.scoreOver(5, saved...)
 
@@ -94,11 +94,11 @@ func TestApprovalIsNotDroppedForWantOfATestSet(t *testing.T) {
 	ok(t, err)
 	cfg.AllowUnprovedModels, cfg.Challenges[0].Records = true, ""
 	ok(t, cfg.Write(n.Config()))
-	c.fail("require_approval = true needs a test set", "hospital", "enrol", "--config", n.Config())
+	c.fail("require_approval = true needs a test set", "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 
 	cfg.Challenges[0].Records = filepath.Join(n.Folder, "test.csv")
 	ok(t, cfg.Write(n.Config()))
-	c.succeed("final", "hospital", "enrol", "--config", n.Config())
+	c.succeed("final", "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 }
 
 // The challenge opens and a team joins after the hospital has looked, and before it enrols.
@@ -114,7 +114,7 @@ func TestALatecomerLooksForTeamsAgainJustBeforeItEnrols(t *testing.T) {
 	c.approveOnly(late, c.Teams[1])
 	cfg, err := hospital.ReadConfig(late.Config())
 	ok(t, err)
-	_, err = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {
+	_, err = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {
 		ok(t, c.Client.Open(c.ctx, "sepsis"))
 		c.submitAs(0, k.linear(0))
 	})
@@ -147,7 +147,7 @@ func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_, _ = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) { _ = syscall.Mkfifo(path, 0o600) })
+		_, _ = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) { _ = syscall.Mkfifo(path, 0o600) })
 	}()
 	var pipe *os.File
 	c.await(func() (err error) {

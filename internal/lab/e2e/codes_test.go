@@ -28,7 +28,7 @@ func TestALateListDoesNotApproveAChosenName(t *testing.T) {
 	c.approveOnly(strict, owls)
 	s := c.submitAs(len(c.Teams)-1, k.linear(0))
 	c.restart(strict)
-	c.fail("not on this hospital's list: "+handle+";", "hospital", "enrol", "--config", strict.Config())
+	c.fail("not on this hospital's list: "+handle+";", "hospital", "enrol", "--config", strict.Config(), c.accepting(strict))
 
 	c.approveOnly(strict, local.Team{Name: handle})
 	ok(t, c.Enrol(c.ctx, strict))

@@ -151,7 +151,7 @@ func (r *drawnRun) upgradeAndOpen() {
 			cfg.AllowUnprovedModels, cfg.AllowLookAlikeRecords, cfg.OneRowPerPatient = true, true, true
 			for _, c := range r.challenges {
 				listed := hospital.Challenge{Name: c.spec.Name, Records: lt.Must(c.plan().Records(h, n.Folder))}
-				listed.AllowExactCounts, listed.AllowRecognisableRecords = c.spec.Noise == nil, true
+				listed.AllowExactCounts, listed.UnusualColumns = c.spec.Noise == nil, []string{hospital.AnyColumn}
 				cfg.Challenges = append(cfg.Challenges, listed)
 			}
 		})

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/relay"
@@ -26,6 +25,14 @@ func (c *cluster) editSettings(n *local.Node, edit func(*hospital.Config)) *hosp
 	edit(cfg)
 	ok(c.t, cfg.Write(n.Config()))
 	return cfg
+}
+
+// accepting returns the flag with which a script accepts all of a hospital's pages.
+func (c *cluster) accepting(n *local.Node) string {
+	c.t.Helper()
+	cfg, err := hospital.ReadConfig(n.Config())
+	ok(c.t, err)
+	return "--accept=" + strings.Join(local.Fingerprints(c.ctx, cfg), ",")
 }
 
 // enrolledSets returns how many sets the ledger has from a hospital.
@@ -53,14 +60,14 @@ func TestOnlyTheCommandEnrolsAndItsListOfTeamsHoldsWhenItReturns(t *testing.T) {
 	part.Features, part.Labels, part.IDs = part.Features[:30*features], part.Labels[:30], part.IDs[:30]
 	ok(t, errors.Join(part.Save(path), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)), n.Start()))
 	c.awaitLog(n, "these records are not enrolled")
-	_, err = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) { ok(t, os.WriteFile(path, whole, 0o600)) })
+	_, err = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) { ok(t, os.WriteFile(path, whole, 0o600)) })
 	if sets := c.enrolledSets(n); sets != 0 || !strings.Contains(fmt.Sprint(err), "may still be being written") {
 		t.Fatalf("%d sets are enrolled, and the command gave %v", sets, err)
 	}
 
 	// The node does nothing from here until both lists hold.
 	n.Pause()
-	c.succeed(fmt.Sprint(k.sets[4].Len()), "hospital", "enrol", "--config", n.Config())
+	c.succeed(fmt.Sprint(k.sets[4].Len()), "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 	c.isRefused(0, k.linear(0))
 	c.approveOnly(n, c.Teams[2])
 	c.succeed("sepsis", "hospital", "enrol", "--config", n.Config())
@@ -82,7 +89,7 @@ func TestANewListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_, _ = hospital.Enrol(c.ctx, cfg, nil)
+		_, _ = hospital.Enrol(c.ctx, cfg, nil, nil)
 	}()
 	var pipe *os.File
 	c.await(func() (err error) {
@@ -123,32 +130,18 @@ func TestAWithdrawalHoldsWhileTheHospitalIsCutOff(t *testing.T) {
 }
 
 func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
-	weak, unsampled, tiny, nameless := newTask("weak", 5).withNoise(3, 20), newTask("unsampled", 5), newTask("tiny", 5), newTask("nameless", 5)
+	weak, nameless := newTask("weak", 5).withNoise(3, 20), newTask("nameless", 5)
 	weak.file.Noise.Epsilon, weak.file.Noise.Delta = 32, 0.01
-	for k, size := range map[*task]int{weak: 400, tiny: 30, nameless: 400} {
-		public := newTask("public", 30).sets[29]
-		k.file.Sample, k.file.Bins = filepath.Join(t.TempDir(), "sample.csv"), new(uint32(64))
-		ok(t, (&records.Set{Schema: public.Schema, Features: public.Features[:size*features], Labels: public.Labels[:size]}).Save(k.file.Sample))
-	}
 	nameless.sets[4].IDs = nil
-	c := layOut(t, setup{tasks: []*task{weak, unsampled, tiny, nameless}})
-	for _, other := range c.Hospitals[:4] {
-		c.editSettings(other, func(cfg *hospital.Config) { cfg.AllowRecognisableRecords = true })
-	}
-	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx)))
-	c.enrolUpTo(4)
-	ok(t, errors.Join(c.Invite(c.ctx), c.Open(c.ctx)))
+	c := startWith(t, setup{tasks: []*task{weak, nameless}}, 4)
 	n := c.Hospitals[4]
 	overruling := c.editSettings(n, func(*hospital.Config) {})
-	defaults := c.editSettings(n, func(cfg *hospital.Config) {
-		cfg.MaxEpsilon, cfg.MaxDelta, cfg.OneRowPerPatient = 0, 0, false
-		cfg.Challenges[1].AllowRecognisableRecords = false
-	})
-	for _, command := range []string{"check", "enrol"} {
-		out, code := c.run("hospital", command, "--config", n.Config())
-		for _, want := range []string{"weak/test: .*max_epsilon is 8", "max_delta is 1e-06", "unsampled/test: [a-z: ]*cannot check", "tiny/test: [a-z: ]*cannot check", "nameless/test: .*one_row_per_patient"} {
+	defaults := c.editSettings(n, func(cfg *hospital.Config) { cfg.MaxEpsilon, cfg.MaxDelta, cfg.OneRowPerPatient = 0, 0, false })
+	for _, command := range [][]string{{"hospital", "check"}, {"hospital", "enrol", c.accepting(n)}} {
+		out, code := c.run(append(command, "--config", n.Config())...)
+		for _, want := range []string{"weak/test: .*max_epsilon is 8", "max_delta is 1e-06", "nameless/test: .*one_row_per_patient"} {
 			if code != 1 || !regexp.MustCompile(want).MatchString(strings.Join(strings.Fields(out), " ")) {
-				t.Fatalf("hospital %s gave %d, and no %q:\n%s", command, code, want, out)
+				t.Fatalf("%s gave %d, and no %q:\n%s", command, code, want, out)
 			}
 		}
 	}
@@ -156,12 +149,11 @@ func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
 		t.Fatalf("it has enrolled %d sets", sets)
 	}
 
-	// Once they are enrolled, as version 1 would have done, the defaults stop nothing.
-	overruling.AllowRecognisableRecords = true
+	// Once they are enrolled, the defaults stop nothing.
 	ok(t, overruling.Write(n.Config()))
-	c.succeed("weak", "hospital", "enrol", "--config", n.Config())
+	c.succeed("weak", "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 	ok(t, errors.Join(defaults.Write(n.Config()), c.Enrol(c.ctx, n)))
-	c.scoreOver(5, c.submitAll(weak.linear(0), unsampled.linear(0), tiny.linear(0), nameless.linear(0))...)
+	c.scoreOver(5, c.submitAll(weak.linear(0), nameless.linear(0))...)
 }
 
 func TestEightySetsAreEnrolledByOneCommand(t *testing.T) {
@@ -172,7 +164,7 @@ func TestEightySetsAreEnrolledByOneCommand(t *testing.T) {
 	c := layOut(t, setup{tasks: tasks})
 	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx)))
 	began := time.Now()
-	c.succeed("task-79", "hospital", "enrol", "--config", c.Hospitals[0].Config())
+	c.succeed("task-79", "hospital", "enrol", "--config", c.Hospitals[0].Config(), c.accepting(c.Hospitals[0]))
 	t.Logf("it took %v", time.Since(began))
 	if sets := c.enrolledSets(c.Hospitals[0]); sets != len(tasks) {
 		t.Errorf("it has enrolled %d sets", sets)
@@ -192,7 +184,7 @@ func TestTheHospitalsOwnWorkIsNotHeldAgainstTheMembers(t *testing.T) {
 			_ = errors.Join(os.Remove(path), pipe.Close())
 		}
 	}()
-	out, _ := c.run("hospital", "enrol", "--config", n.Config(), "--timeout", timeout.String())
+	out, _ := c.run("hospital", "enrol", "--config", n.Config(), c.accepting(n), "--timeout", timeout.String())
 	if c.enrolledSets(n) != 1 {
 		t.Errorf("the set after a slow one is not enrolled: %s", out)
 	}

@@ -194,7 +194,7 @@ func TestRecordsThatAreSaidToBeEnrolledAreEnrolled(t *testing.T) {
 	enrol := func(set *records.Set) (said string) {
 		ok(t, set.Save(cfg.Challenges[0].Records))
 		for code := 1; code != 0; {
-			said, code = c.run("hospital", "enrol", "--config", n.Config())
+			said, code = c.run("hospital", "enrol", "--config", n.Config(), c.accepting(n))
 		}
 		return strings.Join(strings.Fields(said[strings.LastIndex(strings.TrimSpace(said), "\n")+1:]), " ")
 	}
@@ -231,7 +231,7 @@ func TestOneMembersFalseWordFailsNoEnrolment(t *testing.T) {
 	c.startParrot()
 	var failures []string
 	for _, n := range c.Hospitals {
-		if out, code := c.run("hospital", "enrol", "--config", n.Config()); code != 0 {
+		if out, code := c.run("hospital", "enrol", "--config", n.Config(), c.accepting(n)); code != 0 {
 			failures = append(failures, out[strings.LastIndex(strings.TrimSpace(out), "\n")+1:])
 		}
 	}

@@ -147,7 +147,7 @@ func (c *cluster) giveFinalRecords(public, blind *task) {
 	for h, n := range c.Hospitals {
 		cfg, err := hospital.ReadConfig(n.Config())
 		ok(c.t, err)
-		cfg.AllowExactCounts, cfg.AllowRecognisableRecords = true, true
+		cfg.AllowExactCounts = true
 		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: filepath.Join(n.Folder, "test.csv"), FinalRecords: filepath.Join(n.Folder, "final.parquet")}}
 		ok(c.t, public.sets[h].Save(cfg.Challenges[0].Records))
 		ok(c.t, blind.sets[h].Save(cfg.Challenges[0].FinalRecords))

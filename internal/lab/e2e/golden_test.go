@@ -130,9 +130,8 @@ func (c goldenRun) playReuse(first *task) {
 		path := filepath.Join(n.Folder, "reuse.csv")
 		ok(c.t, set.Save(path))
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "reuse", Records: path})
-		cfg.AllowRecognisableRecords = true // there is no sample
 		ok(c.t, cfg.Write(n.Config()))
-		c.succeed("reuse", "hospital", "enrol", "--config", n.Config())
+		c.succeed("reuse", "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 	}
 	ok(c.t, c.Client.Invite(c.ctx, "reuse", c.Teams[0].Key.TeamCard(c.Teams[0].Name)))
 	ok(c.t, c.Client.Open(c.ctx, "reuse"))
@@ -174,7 +173,7 @@ func (c goldenRun) playFinalAndTraining() {
 			return path
 		}
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "sepsis", Records: save(public), FinalRecords: save(blind)})
-		cfg.AllowExactCounts, cfg.AllowRecognisableRecords = true, true
+		cfg.AllowExactCounts = true
 		cfg.AddTraining("sepsis", hospital.Training{Records: save(training), Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 		ok(c.t, cfg.Write(n.Config()))
 	}
@@ -186,7 +185,7 @@ func (c goldenRun) playFinalAndTraining() {
 	team := c.Teams[0]
 	ok(c.t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))
 	for _, n := range c.Hospitals[:5] {
-		c.succeed("", "hospital", "enrol", "--config", n.Config())
+		c.succeed("", "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 	}
 	ok(c.t, c.Client.Open(c.ctx, "sepsis"))
 	c.move(2, "amend", "sepsis", "--title", "Sepsis within a day")

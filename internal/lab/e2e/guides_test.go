@@ -47,7 +47,7 @@ func TestGuides(t *testing.T) {
 	g.run("member#Admit hospitals and challenges", first)
 	codes := strings.Fields(first.shell("cat invitations.txt"))
 	overruling := func(h *party) *party {
-		return h.saying("--join", "--one-row-per-patient --allow-exact-counts --allow-recognisable-records --join")
+		return h.saying("--join", "--one-row-per-patient --allow-exact-counts --join")
 	}
 	for i, h := range hospitals {
 		h.write("test.csv", readmissions(i+1))
@@ -67,7 +67,9 @@ func TestGuides(t *testing.T) {
 			g.run("member#Admit from files", m.saying("riverside", h.name))
 		}
 	}
-	g.run("hospital#Enrol your records", hospitals...)
+	for i, page := range g.run("hospital#Enrol your records", hospitals...) {
+		g.run("hospital#Enrol your records 2", hospitals[i].saying("FINGERPRINT", pageFingerprint.FindStringSubmatch(page)[1]))
+	}
 	g.run("hospital#Start", hospitals...)
 	riverside.awaitHealth("ready", http.StatusOK)
 

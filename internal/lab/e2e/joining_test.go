@@ -34,7 +34,7 @@ var fingerprintLine = regexp.MustCompile(`(?m)^fingerprint +([0-9a-f]{32})$`)
 
 // Four members, six hospitals, an organiser and two teams each have a folder of their own, and every setting that protects anybody is at its default.
 // Apart from the founders' cards and their trust file, only codes and fingerprints pass between them.
-func TestAConsortiumGetsToItsFirstScoresIn35Commands(t *testing.T) {
+func TestAConsortiumGetsToItsFirstScoresIn41Commands(t *testing.T) {
 	takeRoom(t)
 	g, commands := readGuides(t), 0
 	members, hospitals := g.parties("north", "south", "east", "west"), g.parties("h1", "h2", "h3", "h4", "h5", "h6")
@@ -81,7 +81,7 @@ func TestAConsortiumGetsToItsFirstScoresIn35Commands(t *testing.T) {
 		say(m, "member admit request %s", strings.Join(told, " "))
 	}
 	for _, h := range hospitals {
-		ok(t, h.start(typed(h, "hospital enrol --run")))
+		ok(t, h.start(typed(h, "hospital enrol --run --accept %s", pageFingerprint.FindStringSubmatch(say(h, "hospital check"))[1])))
 	}
 	for _, h := range hospitals {
 		h.awaitHealth("ready", http.StatusOK)
@@ -96,7 +96,7 @@ func TestAConsortiumGetsToItsFirstScoresIn35Commands(t *testing.T) {
 			t.Errorf("%s is told:\n%s", teams[i].name, out)
 		}
 	}
-	if commands > 35 {
+	if commands > 41 {
 		t.Errorf("that took %d commands", commands)
 	}
 

@@ -94,7 +94,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 		t.Helper()
 		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
-		enrolments, err := hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
+		enrolments, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
 		if (err == nil) != ready || (len(enrolments) == 1) != ready || (err != nil && !strings.Contains(err.Error(), "were retired")) {
 			t.Errorf("%s, a hospital is ready for %v, with the error %v", why, enrolments, err)
 		}

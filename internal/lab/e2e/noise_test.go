@@ -287,7 +287,11 @@ func TestAHospitalIsToldItsExposureAndKeepsToItsLimits(t *testing.T) {
 	}
 	says := func(command string, wantCode int, words ...string) {
 		t.Helper()
-		output, code := c.run("hospital", command, "--config", late.Config())
+		args := []string{"hospital", command, "--config", late.Config()}
+		if command == "enrol" {
+			args = append(args, c.accepting(late))
+		}
+		output, code := c.run(args...)
 		output = strings.Join(strings.Fields(output), " ")
 		for _, want := range words {
 			if code != wantCode || !strings.Contains(output, want) {
@@ -296,7 +300,7 @@ func TestAHospitalIsToldItsExposureAndKeepsToItsLimits(t *testing.T) {
 		}
 	}
 	settings(func(cfg *hospital.Config) { cfg.MaxEpsilon, cfg.Challenges[1].AllowExactCounts = 4, false })
-	says("check", 1, "by c;", "125 records are hidden among 318 others", "max_epsilon is 4", "set allow_exact_counts = true")
+	says("check", 1, "by c,", "125 records are hidden among 318 others", "max_epsilon is 4", "set allow_exact_counts = true")
 	says("enrol", 1, "max_epsilon is 4", "set allow_exact_counts = true")
 	for _, name := range []string{"sepsis", "stroke"} {
 		if _, panel, err := c.Client.Challenge(c.ctx, name); len(panel.GetSeats()) != 5 {
@@ -304,12 +308,12 @@ func TestAHospitalIsToldItsExposureAndKeepsToItsLimits(t *testing.T) {
 		}
 	}
 	settings(func(cfg *hospital.Config) { cfg.MaxEpsilon, cfg.AllowExactCounts = 8, true })
-	says("check", 1, "set allow_recognisable_records = true")
-	says("enrol", 1, "set allow_recognisable_records = true", "warning: stroke/test: scores are exact counts")
+	says("check", 1, `"c" is 0 throughout`, `set unusual_columns = ["c"]`)
+	says("enrol", 1, `set unusual_columns = ["c"]`, "warning: stroke/test: scores are exact counts")
 	if _, panel, err := c.Client.Challenge(c.ctx, "sepsis"); len(panel.GetSeats()) != 5 {
-		t.Fatalf("the hospital enrolled records that a model could recognise: %v", err)
+		t.Fatalf("the hospital enrolled an empty column: %v", err)
 	}
-	settings(func(cfg *hospital.Config) { cfg.Challenges[0].AllowRecognisableRecords = true })
+	settings(func(cfg *hospital.Config) { cfg.Challenges[0].UnusualColumns = []string{"c"} })
 	says("enrol", 0, "warning: sepsis/test: the features can be told from the public sample's")
 	c.succeed("does not tell the features", "hospital", "check", "--config", c.Hospitals[4].Config())
 

@@ -122,7 +122,7 @@ func (c *cluster) refuseRecords(k *task, hospital int) {
 	ok(c.t, os.WriteFile(n.Config(), bytes.ReplaceAll(settings, []byte(".parquet"), []byte(".csv")), 0o600))
 	table := "a,b,c,d,outcome\n1,2,3,4,ill\n1,2,3,5,well\n1,2,Jane Doe,4,ill\n"
 	ok(c.t, os.WriteFile(filepath.Join(n.Folder, k.file.Name+".csv"), []byte(table), 0o600))
-	out, code := c.run("hospital", "enrol", "--config", n.Config())
+	out, code := c.run("hospital", "enrol", "--config", n.Config(), c.accepting(n))
 	if code == 0 || !strings.Contains(out, "row 3") || !strings.Contains(out, `column "c"`) || strings.Contains(out, "Jane") {
 		c.t.Errorf("enrolling a bad row ended with %d: %s", code, out)
 	}

@@ -31,7 +31,7 @@ func siteWithQuirks(site, size int) []byte {
 	return table
 }
 
-func TestARehearsalNamesWhoWouldRefuseAndItsCuresSatisfyRealHospitals(t *testing.T) {
+func TestARehearsalNamesWhoWouldRefuseAsRealHospitalsDo(t *testing.T) {
 	p := readGuides(t).parties("organiser")[0]
 	ok(t, os.MkdirAll(filepath.Join(p.dir, "records", "final"), 0o700))
 	for site := range 5 {
@@ -47,11 +47,11 @@ func TestARehearsalNamesWhoWouldRefuseAndItsCuresSatisfyRealHospitals(t *testing
 	}
 
 	found := check(terms + all + noise)
-	if len(found.Reasons) != 2 || !strings.Contains(fmt.Sprint(found.Reasons["site-1"]), "by weight,") || !strings.Contains(fmt.Sprint(found.Reasons["site-2"]), "by creatinine,") {
+	if len(found.Reasons) != 1 || !strings.Contains(fmt.Sprint(found.Reasons["site-2"]), `"creatinine" has a median of`) {
 		t.Fatalf("the refusals are %q", found.Reasons)
 	}
-	if len(found.Cures) != 2 || found.Cures[0].Column != "weight" || *found.Cures[0].Scale.Decimals != 0 || found.Cures[1].Scale != nil {
-		t.Fatalf("the cures are %+v", found.Cures)
+	if len(found.Advice) != 2 || !strings.Contains(fmt.Sprint(found.Advice["site-1"]), "by weight,") {
+		t.Fatalf("the advice is %q", found.Advice)
 	}
 	p.write("records/final/site-3.csv", siteWithQuirks(3, 100))
 	others := check(terms + all + "noise = 'off'\ninference = 'off'\ncloses = 2100-01-01T00:00:00Z\n")
@@ -60,19 +60,14 @@ func TestARehearsalNamesWhoWouldRefuseAndItsCuresSatisfyRealHospitals(t *testing
 			t.Errorf("no refusal has %q: %q", want, others.Reasons["site-3"])
 		}
 	}
-	if words := others.Cures[0].Words; !strings.Contains(words, "round weight to steps of 1,") {
-		t.Error(words)
-	}
-	if left := check(terms + "features = ['age', 'weight']\n" + noise + found.Cures[0].Words); len(left.Reasons)+len(left.Cures) != 0 {
-		t.Fatalf("after the cures: %+v", left)
-	}
 
-	// The lab's hospitals keep this refusal where a challenge has a sample.
+	p.write("challenge.toml", []byte(terms+all+noise))
 	file := ledgertest.Must(challenge.ReadFile(filepath.Join(p.dir, "challenge.toml")))
 	file.Organiser = ""
 	c := layOut(t, setup{hospitals: 5, challenges: []local.Challenge{{File: file, Records: func(site int, _ string) (string, error) {
 		return filepath.Join(p.dir, "records", fmt.Sprintf("site-%d.csv", site)), nil
 	}}}})
 	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx)))
-	c.succeed("does not tell the features", "hospital", "enrol", "--config", c.Hospitals[1].Config())
+	c.succeed("can be told from the public sample's", "hospital", "enrol", "--config", c.Hospitals[1].Config(), c.accepting(c.Hospitals[1]))
+	c.fail(`unusual_columns = ["creatinine"]`, "hospital", "enrol", "--config", c.Hospitals[2].Config(), c.accepting(c.Hospitals[2]))
 }

@@ -105,12 +105,12 @@ func TestAConsortiumGrowsInOneStepAndComesBackFromABackup(t *testing.T) {
 	card, err := identity.ReadCard(identity.CardPath(latecomer.Folder, latecomer.Name))
 	ok(t, err)
 	ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card}}))
-	c.fail("allow_outgrown_key", "hospital", "enrol", "--config", latecomer.Config())
+	c.fail("allow_outgrown_key", "hospital", "enrol", "--config", latecomer.Config(), c.accepting(latecomer))
 	cfg, err := settings.ReadConfig(latecomer.Config())
 	ok(t, err)
 	cfg.AllowOutgrownKey = true
 	ok(t, cfg.Write(latecomer.Config()))
-	c.succeed("", "hospital", "enrol", "--config", latecomer.Config())
+	c.succeed("", "hospital", "enrol", "--config", latecomer.Config(), c.accepting(latecomer))
 	c.Hospitals = c.Hospitals[:5]
 
 	// Every disk is lost, and a newcomer's backup is all that is left. The others have only the first trust file.

@@ -35,7 +35,7 @@ func (c *cluster) moveAllMembers() {
 func (c *cluster) readyFor(n *local.Node) (sets string, _ error) {
 	cfg, err := hospital.ReadConfig(n.Config())
 	ok(c.t, err)
-	enrolments, err := hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
+	enrolments, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
 	for _, e := range enrolments {
 		sets += fmt.Sprintf("%s/%s ", e.Challenge, e.Use)
 	}
@@ -49,7 +49,6 @@ func (c *cluster) list(h int, k *task) {
 	ok(c.t, err)
 	path := filepath.Join(n.Folder, k.file.Name+".csv")
 	cfg.AllowUnprovedModels, cfg.Challenges = true, append(cfg.Challenges, hospital.Challenge{Name: k.file.Name, Records: path})
-	cfg.AllowRecognisableRecords = true // there is no sample
 	ok(c.t, errors.Join(k.sets[h].Save(path), cfg.Write(n.Config())))
 }
 

@@ -49,7 +49,7 @@ func TestALaterChallengeUsesTheSameRecords(t *testing.T) {
 	some := *sets[10]
 	some.Features, some.Labels, some.IDs = some.Features[features:], some.Labels[1:], some.IDs[1:]
 	join(10, &some)
-	c.fail("must hold exactly the patients", "hospital", "enrol", "--config", c.Hospitals[10].Config())
+	c.fail("must hold exactly the patients", "hospital", "enrol", "--config", c.Hospitals[10].Config(), c.accepting(c.Hospitals[10]))
 	enrolled(10)
 	c.expect("invited", "challenge", "invite", "stay", filepath.Join(c.Dir, "teams", c.Teams[0].Name+".card"), "--key", c.OrganiserKey())
 	c.expect("open", "challenge", "open", "stay", "--key", c.OrganiserKey())

@@ -11,11 +11,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
 // A hospital enrols only once it has compared its records with the sample, which takes this link half a minute.
 func TestAHospitalOnASlowLinkFetchesTheSampleAndEnrols(t *testing.T) {
-	sets, _ := ruledSets(false, 500, 500, 500, 500, 500, 120_000)
+	sets := setsOfSizes(500, 500, 500, 500, 500, 120_000)
 	k := taskOf("sepsis", sets[:5])
 	k.file.Sample = filepath.Join(t.TempDir(), "sample.csv")
 	ok(t, sets[5].Save(k.file.Sample))
@@ -34,7 +35,7 @@ func TestAHospitalOnASlowLinkFetchesTheSampleAndEnrols(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Minute)
 	defer cancel()
-	_, err = hospital.Enrol(ctx, cfg, func(*hospital.Exposure) {})
+	_, err = hospital.Enrol(ctx, cfg, local.Fingerprints(ctx, cfg), func(*hospital.Exposure) {})
 	t.Logf("the sample has %d kB, and the link carried %d kB", sample.Size()>>10, carried.Load()>>10)
 	ok(t, err)
 }

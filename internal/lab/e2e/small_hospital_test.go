@@ -11,7 +11,7 @@ import (
 // The counts are exact so that luck has no part. Noise hides one patient, and not all of a hospital's.
 func TestNoModelPicksOutAHospitalByItsNumberOfRecords(t *testing.T) {
 	const small = 64
-	sets, truth := ruledSets(false, small, 200, 300, 400, 500)
+	sets := setsOfSizes(small, 200, 300, 400, 500)
 	k := taskOf("sepsis", sets)
 	c := start(t, setup{tasks: []*task{k}})
 
@@ -29,6 +29,6 @@ func TestNoModelPicksOutAHospitalByItsNumberOfRecords(t *testing.T) {
 	right, wrong := h[0][0]+h[1][len(h[0])-1], h[1][0]+h[0][len(h[0])-1]
 	// A runtime that rounds in another way may pick out every record, which shows nothing.
 	if picked := right + wrong; picked == small {
-		t.Errorf("one score gave the smallest hospital's accuracy as %.2f, and it is %.2f; the others' is 0.9", float64(right)/float64(picked), truth)
+		t.Errorf("one score gave the smallest hospital's accuracy, as %.2f", float64(right)/float64(picked))
 	}
 }

@@ -35,7 +35,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	list := func(h int, challenges ...hospital.Challenge) *hospital.Config {
 		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
-		cfg.Challenges, cfg.AllowExactCounts, cfg.AllowUnprovedModels, cfg.AllowRecognisableRecords = challenges, true, true, true
+		cfg.Challenges, cfg.AllowExactCounts, cfg.AllowUnprovedModels = challenges, true, true
 		ok(t, cfg.Write(c.Hospitals[h].Config()))
 		return cfg
 	}
@@ -67,7 +67,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	yes, no := new(true), new(false)
 	wantSeats := func(why string, cfg *hospital.Config, refusal string, want ...string) {
 		t.Helper()
-		enrolments, err := hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
+		enrolments, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
 		var got []string
 		for _, e := range enrolments {
 			got = append(got, e.Challenge)
@@ -79,7 +79,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	follow := func(h int, meetsTheFork bool, challenges ...hospital.Challenge) *hospital.Config {
 		cfg := list(h, challenges...)
 		if meetsTheFork {
-			if _, err := hospital.Enrol(c.ctx, cfg, nil); wire.ReasonOf(err) != wire.Reason_REASON_FORK {
+			if _, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), nil); wire.ReasonOf(err) != wire.Reason_REASON_FORK {
 				t.Fatalf("hospital %d met no fork: %v", h, err)
 			}
 		}

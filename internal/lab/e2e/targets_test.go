@@ -367,7 +367,6 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 	for h, n := range c.Hospitals {
 		cfg, err := hospital.ReadConfig(n.Config())
 		ok(t, err)
-		cfg.AllowRecognisableRecords = true // there is no sample
 		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: c.write(n.Name+".csv", csvOf("open", h)), FinalRecords: c.write(n.Name+"-final.csv", csvOf("final", h))}}
 		ok(t, cfg.Write(n.Config()))
 	}

@@ -284,7 +284,7 @@ func TestATrainingSetMustNotOverlapATestSet(t *testing.T) {
 	cfg, err := hospital.ReadConfig(c.Hospitals[0].Config())
 	ok(t, err)
 	cfg.Challenges[0].Training = hospital.Training{Records: cfg.Challenges[0].Records}
-	_, err = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
+	_, err = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
 	if err == nil || !strings.Contains(err.Error(), "shares records with") {
 		t.Errorf("got %v", err)
 	}

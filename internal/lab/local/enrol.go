@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Enrol does for each hospital what its operator would: it enrols the listed records, starts the node unless that is running,
+// Enrol does for each hospital what its operator would: it accepts the pages, enrols the listed records, starts the node unless that is running,
 // and waits until it has read them. A later challenge that is yet to be admitted is left out.
 func (c *Consortium) Enrol(ctx context.Context, hospitals ...*Node) error {
 	view, err := c.Client.Consortium(ctx)
@@ -60,7 +60,7 @@ func (n *Node) enrol(ctx context.Context, isLeftOut func(hospital.Challenge) boo
 		return n.Start()
 	}
 	cfg.Patience = time.Hour // ctx says when to give up
-	enrolments, err := hospital.Enrol(ctx, cfg, func(*hospital.Exposure) {})
+	enrolments, err := hospital.Enrol(ctx, cfg, Fingerprints(ctx, cfg), func(*hospital.Exposure) {})
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
@@ -74,6 +74,16 @@ func (n *Node) enrol(ctx context.Context, isLeftOut func(hospital.Challenge) boo
 		}
 		return "", err
 	})
+}
+
+// Fingerprints returns those of a hospital's pages, as a script gets them from "hospital check --no-records". The lab's operator accepts them all.
+// It leaves out any page that cannot be written, since enrolling then says why.
+func Fingerprints(ctx context.Context, cfg *hospital.Config) (all []string) {
+	pages, _ := hospital.Pages(ctx, cfg)
+	for _, page := range pages {
+		all = append(all, page.Fingerprint)
+	}
+	return all
 }
 
 // StartHospitals enrols the hospitals and starts them. It waits until those that run elsewhere have enrolled too.

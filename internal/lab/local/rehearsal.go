@@ -123,11 +123,11 @@ func (r *Rehearsal) LayOut(dir, binary string, sizes Sizes) (*Consortium, error)
 	})
 }
 
-// Refusals says which of a rehearsal's hospitals would not enrol on their default settings, and what would cure those that can be told from the sample.
+// Refusals says which of a rehearsal's hospitals would not enrol on their default settings, and which stand out from the sample.
 type Refusals struct {
 	Hospitals int                 `json:"hospitals"`
 	Reasons   map[string][]string `json:"reasons"` // by each that would refuse
-	Cures     []challenge.Cure    `json:"cures"`
+	Advice    map[string][]string `json:"advice"`
 }
 
 // Refusals starts no node.
@@ -139,10 +139,9 @@ func (r *Rehearsal) Refusals(ctx context.Context) (_ *Refusals, err error) {
 			return nil, err
 		}
 	}
-	found := &Refusals{Hospitals: len(r.hospitals), Reasons: map[string][]string{}, Cures: []challenge.Cure{}}
+	found := &Refusals{Hospitals: len(r.hospitals), Reasons: map[string][]string{}, Advice: map[string][]string{}}
 	checking := progress.Begin(ctx, "checking hospitals' records", len(r.hospitals))
 	defer checking.End()
-	var compared []*records.Set
 	for i, name := range r.hospitals {
 		f, err := hospital.Foresee(ctx, r.spec, sample, hospital.Challenge{
 			Name: r.spec.Name, Records: r.path(i, ""), FinalRecords: r.path(i, "final"), Training: hospital.Training{Records: r.path(i, "training")},
@@ -150,16 +149,13 @@ func (r *Rehearsal) Refusals(ctx context.Context) (_ *Refusals, err error) {
 		if err != nil {
 			return nil, err
 		}
-		compared = append(compared, f.Compared...)
 		if f.Refusals != nil {
 			found.Reasons[name] = f.Refusals
 		}
+		if f.Advice != nil {
+			found.Advice[name] = f.Advice
+		}
 		checking.Add(1)
-	}
-	checking.End()
-	if len(compared) > 0 {
-		defer progress.Begin(ctx, "looking for coarser scales", 0).End()
-		found.Cures = append(found.Cures, challenge.Cures(r.spec, sample, compared)...)
 	}
 	return found, nil
 }

@@ -105,7 +105,7 @@ func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consor
 
 // enrolAnyRecords is for a rehearsal, in which one person holds every hospital's records and so has nothing to hide.
 func enrolAnyRecords(_ *Consortium, _ int, cfg *hospital.Config) error {
-	cfg.AllowRecognisableRecords = true
+	cfg.UnusualColumns = []string{hospital.AnyColumn}
 	return nil
 }
 

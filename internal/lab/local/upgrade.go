@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,9 +37,8 @@ func (c *Consortium) addConsents(n *Node) error {
 		return err
 	}
 	cfg.OneRowPerPatient = true
-	for i, joined := range cfg.Challenges {
+	for _, joined := range cfg.Challenges {
 		acceptBudget(cfg, joined.Training.Epsilon, joined.Training.Delta)
-		cfg.Challenges[i].AllowRecognisableRecords = slices.ContainsFunc(c.Challenges, func(spec *wire.ChallengeSpec) bool { return spec.Name == joined.Name && spec.Sample == nil })
 	}
 	return cfg.Write(n.Config())
 }

@@ -59,6 +59,14 @@ func Epsilon(cost uint64, delta float64) float64 {
 // RoundEpsilon rounds to the two decimals in which a challenge states its ε.
 func RoundEpsilon(epsilon float64) float64 { return math.Round(100*epsilon) / 100 }
 
+// BestGuesses says what Gaussian noise of a cost leaves to one who aims all of it at one patient's outcome. They guess one that is as likely as not
+// so often, and find so many of those who have it while wrongly marking one in a hundred of the others.
+func BestGuesses(cost uint64) (even, found float64) {
+	const oneInAHundred = 2.3263 // standard deviations
+	normal, shift := func(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }, math.Sqrt(2*float64(cost)/costUnit)
+	return normal(shift / 2), normal(shift - oneInAHundred)
+}
+
 // CheckDelta refuses a δ that is out of range.
 func CheckDelta(delta float64) error {
 	if !(delta >= MinDelta && delta <= MaxDelta) {

@@ -121,7 +121,9 @@ class Story:
             if challenge == "readmission" and i == 0:
                 lines += ["require_approval = true", 'approved_teams = ["team-1", "team-2", "team-3"]']
             edit(Path("hospitals", name, "hospital.toml"), lambda text, lines=lines: text + "\n".join(lines) + "\n")
-            run(f"hospital enrol --config hospitals/{name}/hospital.toml")
+            pages = run(f"hospital check --no-records --config hospitals/{name}/hospital.toml")
+            accepted = ",".join(page["fingerprint"] for page in pages)
+            run(f"hospital enrol --accept {accepted} --config hospitals/{name}/hospital.toml")
         for card in sorted(Path("teams").glob("*.card")):
             run(f"challenge invite {challenge} {card} --key organiser/organiser.key")
         run(f"challenge open {challenge} --key organiser/organiser.key")

@@ -13,7 +13,7 @@ import (
 
 var (
 	bugFile    = regexp.MustCompile(`^\.\./journal/bugs/([A-Z]\d+)-[^/]*\.md$`)
-	bugStatus  = regexp.MustCompile(`(?m)^\*\*Status:\*\* (open|fixed|no bug found)`)
+	bugStatus  = regexp.MustCompile(`(?m)^\*\*Status:\*\* (open|fixed|no bug found|a \[limit of the design\])`)
 	bugFinder  = regexp.MustCompile(`(?m)^\*\*Status:\*\* (?:.+\n)+\n\*\*Found by:\*\* \S`)
 	bugMark    = regexp.MustCompile(`(?m)^\s*(?:if bugtest\.StillOpen\(t, |@pytest\.mark\.xfail\(reason=)"(\w+)"`)
 	knownIssue = regexp.MustCompile(`\]\(journal/bugs/([A-Z]\d+)-`)

@@ -9,6 +9,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | the job and its speed | |
 | --- | --- |
 | [main-job](2027-01-04-main-job.md) | the one job, and the one number, that we steer by |
+| [where-the-time-goes](2027-01-10-where-the-time-goes.md) | the rush with the template's terms and slow disks: its phases, its tail and its limit |
 | [baseline](2027-01-04-baseline.md) | the first commit that did that job, and its figures |
 | [rush](2027-01-04-rush.md) | the deadline rush, from the baseline onward |
 | [width](2027-01-04-width.md) | what broke with 988 hospitals and with 100 members, short receipts, and what 10,000 would need |

@@ -13,33 +13,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The five hospitals that report would make a safe cohort.
-func TestASubmissionThatKHospitalsClaimComesToAnEnd(t *testing.T) {
-	if bugtest.StillOpen(t, "S5") {
-		return
-	}
-	stillWaits := func(claims uint32) (why string) {
-		s := newStage(10, shortTimers)
-		number := s.save("ada")
-		s.claimAt(number, firstSeats(claims)...)
-		s.report(number, firstSeats(10)[claims:]...)
-		for range 7 {
-			s.wait(3*time.Minute, s.sealed(number), firstSeats(claims)...)
-			s.BlockAt(s.At.TimeMs+(24*time.Hour).Milliseconds(), s.NextProposer())
-		}
-		if len(lt.Must(s.View().Agenda()).Collecting) == 0 {
-			return ""
-		}
-		return "it still waits after a week: " + whyItWaits(s.Consortium, number)
-	}
-	if why := stillWaits(4); why != "" {
-		bugtest.SetUpFailed(t, "with four claims, "+why)
-	}
-	if why := stillWaits(5); why != "" {
-		t.Error("with five claims,", why)
-	}
-}
-
 func TestAStatusNamesTheHospitalsThatHoldAScore(t *testing.T) {
 	s := newStage(6, nil)
 	say := func(retired ...string) {

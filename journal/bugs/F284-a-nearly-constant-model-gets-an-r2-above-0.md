@@ -1,6 +1,6 @@
 # F284: a useless model that is not quite constant gets an R² above 0
 
-**Status:** open. On truths that lie in heaps, a useless model can get an R² of about 0.1, within its interval.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. On truths that lie in heaps, a useless model can get an R² of about 0.1, within its interval.
 
 **Found by:** an independent attempt to break the fix of F261.
 

@@ -1,6 +1,6 @@
 # F350: one model's errors are too sure if rare records make them
 
-**Status:** open. If a model's errors are huge on records so rare that a test set may have none, its intervals of MAE, RMSE and mean error can be too narrow.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. If a model's errors are huge on records so rare that a test set may have none, its intervals of MAE, RMSE and mean error can be too narrow.
 
 **Found by:** a search for the mistake of [F199](F199-rare-records-make-a-difference-in-errors.md) elsewhere.
 

@@ -1,6 +1,6 @@
 # F486: a figure that is hardly ever shown can be wrong whenever it is
 
-**Status:** open. A figure that noise leaves out of over 99 scores in 100 can miss its interval more often than it should in the few that show it.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A figure that noise leaves out of over 99 scores in 100 can miss its interval more often than it should in the few that show it.
 
 **Found by:** the search of [F483](F483-a-figure-loses-its-range-beside-other-tables.md), after its fixes.
 

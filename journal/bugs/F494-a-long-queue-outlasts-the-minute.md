@@ -1,6 +1,6 @@
 # F494: a long queue takes over 60 s to empty after a fault
 
-**Status:** open. Scores stay pending for as long as the work that piled up takes.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Scores stay pending for as long as the work that piled up takes.
 
 **Found by:** the outside check, once it allowed nothing for overload.
 

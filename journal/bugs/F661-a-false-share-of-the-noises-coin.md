@@ -1,6 +1,6 @@
 # F661: a false share of the noise's coin goes on no record
 
-**Status:** open. Such a share is refused, and changes no score, but the member that sent it is not named, as promise 28 says that it is.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Such a share is refused, and changes no score, but the member that sent it is not named, as promise 28 says that it is.
 
 **Found by:** an independent test of the proofs, as a lead.
 

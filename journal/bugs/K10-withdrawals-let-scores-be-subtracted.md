@@ -1,6 +1,6 @@
 # K10: withdrawals let two scores be subtracted
 
-**Status:** open. Someone who knows when and where patients withdrew can subtract scores and learn roughly how a model did on those patients together, so tell nobody outside of a withdrawal.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Someone who knows when and where patients withdrew can subtract scores and learn roughly how a model did on those patients together, so tell nobody outside of a withdrawal.
 
 **Found by:** a review of the known limits.
 

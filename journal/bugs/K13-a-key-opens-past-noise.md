@@ -1,6 +1,6 @@
 # K13: a hospital's identity key opens its past noise
 
-**Status:** open. Whoever steals a hospital's key can work out its noise and enrolled counts from before rules 3, and with its records the later ones too, so guard the key like the records.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Whoever steals a hospital's key can work out its noise and enrolled counts from before rules 3, and with its records the later ones too, so guard the key like the records.
 
 **Found by:** a review of the known limits.
 

@@ -1,6 +1,6 @@
 # K15: a member stays exposed to further lost disks for longer than it must
 
-**Status:** open. More than three of twelve disks that are lost within about one block stop the ledger until operators sign a recovery. Replace one disk at a time.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. More than three of twelve disks that are lost within about one block stop the ledger until operators sign a recovery. Replace one disk at a time.
 
 **Found by:** drawn fault workloads.
 

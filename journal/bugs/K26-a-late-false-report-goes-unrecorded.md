@@ -1,6 +1,6 @@
 # K26: a false report that is late never goes on record
 
-**Status:** open. A false report never counts, but goes unrecorded if it is oversized, over an hour late, among a flood of needless ones, or on a round of a stopped job.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A false report never counts, but goes unrecorded if it is oversized, over an hour late, among a flood of needless ones, or on a round of a stopped job.
 
 **Found by:** a review of `3cb015e8`, by reading.
 

@@ -1,6 +1,6 @@
 # K27: a thief's use of a code shuts the rightful hospital out
 
-**Status:** open. If a thief uses an invitation code while more than f members lack the rightful request, the rightful hospital is refused and needs a new code.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. If a thief uses an invitation code while more than f members lack the rightful request, the rightful hospital is refused and needs a new code.
 
 **Found by:** a review of `3cb015e8`, by reading.
 

@@ -1,6 +1,6 @@
 # K3: a recovery that operators sign can give up saved work, and a false `--nothing-lost` can have a tally sealed twice
 
-**Status:** open. Keep each member's witness on another disk, and give `--nothing-lost` only if you know it.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Keep each member's witness on another disk, and give `--nothing-lost` only if you know it.
 
 **Found by:** a review of the promises against the code.
 

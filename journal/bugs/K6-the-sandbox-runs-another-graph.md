@@ -1,6 +1,6 @@
 # K6: the sandbox's arithmetic differs from a plain runtime's in three rare cases
 
-**Status:** open. A file that relies on such a case is stopped only if the sample shows it.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A file that relies on such a case is stopped only if the sample shows it.
 
 **Found by:** a review of the journal.
 

@@ -1,6 +1,6 @@
 # K9: the same patient can be enrolled twice under other ids
 
-**Status:** open. A few patients who appear under two ids, in one set or in two, are not found and lose twice the privacy, so give each patient one id in every file.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A few patients who appear under two ids, in one set or in two, are not found and lose twice the privacy, so give each patient one id in every file.
 
 **Found by:** a review of the known limits.
 

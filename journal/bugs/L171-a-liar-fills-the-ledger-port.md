@@ -1,6 +1,6 @@
 # L171: one member's silent connections kept all the others from linking
 
-**Status:** open. A liar that reaches a member's ledger port from the same address as honest members can keep those from linking.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A liar that reaches a member's ledger port from the same address as honest members can keep those from linking.
 
 **Found by:** a hostile reading of consensus.
 

@@ -1,6 +1,6 @@
 # P80: snapshots of whole machines fork the ledger until someone remembers better
 
-**Status:** open. If more than f members go back to snapshots together with their witnesses, they fork the ledger until a member or hospital that saw a later block reaches them, so keep the witness on another disk.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. If more than f members go back to snapshots together with their witnesses, they fork the ledger until a member or hospital that saw a later block reaches them, so keep the witness on another disk.
 
 **Found by:** the work on the fix of P60, and later an independent test on real disk images.
 

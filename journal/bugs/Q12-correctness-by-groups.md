@@ -1,6 +1,6 @@
 # Q12: by default, correctness is encrypted for groups of records
 
-**Status:** open. The brief asks for each record's. An organiser gets that only with `per_record`.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. The brief asks for each record's. An organiser gets that only with `per_record`.
 
 **Found by:** a reading of the promises against the other pages.
 

@@ -1,6 +1,6 @@
 # Q14: after a growth, fewer than t members can decrypt
 
-**Status:** open. The members who could decrypt a challenge when it opened still can after others are added. Add members before opening one.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. The members who could decrypt a challenge when it opened still can after others are added. Add members before opening one.
 
 **Found by:** a reading of the promises against the other pages.
 

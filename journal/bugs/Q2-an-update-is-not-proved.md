@@ -1,6 +1,6 @@
 # Q2: a training update is not proved to come from the enrolled records
 
-**Status:** open. A hospital can send any update that is within the bounds, and no check or receipt shows it.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A hospital can send any update that is within the bounds, and no check or receipt shows it.
 
 **Found by:** a reading of the promises against the other pages.
 

@@ -1,6 +1,6 @@
 # Q44: a sampled proof lets a few false results through
 
-**Status:** open. A hospital that lies about a few records will probably pass. Each score states the bound.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A hospital that lies about a few records will probably pass. Each score states the bound.
 
 **Found by:** a reading of the promises against the other pages.
 

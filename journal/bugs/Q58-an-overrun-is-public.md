@@ -1,6 +1,6 @@
 # Q58: an overrun can tell what a hospital's records hold
 
-**Status:** open. An unproved model that beats the estimate of its cost can signal one bit from each hospital, outside the budget. Leave `allow_unproved_models` off.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. An unproved model that beats the estimate of its cost can signal one bit from each hospital, outside the budget. Leave `allow_unproved_models` off.
 
 **Found by:** a reading of the promises against the other pages.
 

@@ -1,6 +1,6 @@
 # R160: one team could fill every member's disk with models that were never saved
 
-**Status:** open. A team that sends 40 different models of the largest size in a day, while a quorum of members is up, is turned away until midnight UTC even if none was saved.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A team that sends 40 different models of the largest size in a day, while a quorum of members is up, is turned away until midnight UTC even if none was saved.
 
 **Found by:** a measurement of disks under attack.
 

@@ -1,6 +1,6 @@
 # R163: refused entries take far more of a disk than a light day's honest work
 
-**Status:** open. Consensus keeps its last 500 blocks whole, and liars can fill those, which is 750 MiB or more among 12 members, and took up to 1.5 GiB of a disk.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Consensus keeps its last 500 blocks whole, and liars can fill those, which is 750 MiB or more among 12 members, and took up to 1.5 GiB of a disk.
 
 **Found by:** a measurement of disks under attack.
 

@@ -1,6 +1,6 @@
 # S3: one slow hospital held all scores to one a minute
 
-**Status:** open. Most was fixed in pass 1. One hospital that is always just in time adds up to the `stall` to every score, and more in a queue, until the members revoke it.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Most was fixed in pass 1. One hospital that is always just in time adds up to the `stall` to every score, and more in a queue, until the members revoke it.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 

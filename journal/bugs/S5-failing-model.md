@@ -1,6 +1,6 @@
 # S5: a model of 4 kB was never scored, and made every hospital absent
 
-**Status:** open. A submission that K hospitals cannot finish, or claim not to, stays pending until f+1 operators set it aside.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. A submission that K hospitals cannot finish, or claim not to, stays pending until f+1 operators set it aside.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 

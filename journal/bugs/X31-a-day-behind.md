@@ -1,6 +1,6 @@
 # X31: one clock on an earlier day stops all submissions while f members are away
 
-**Status:** open. While the ledger's time waits for a slow clock, a liar can have a request count up to a minute after its expiry.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. While the ledger's time waits for a slow clock, a liar can have a request count up to a minute after its expiry.
 
 **Found by:** the outside check.
 

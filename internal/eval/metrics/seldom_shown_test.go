@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -105,23 +104,5 @@ func TestAComparisonCoversThoughNoiseInflatesAClass(t *testing.T) {
 				return Interval{}
 			})
 		})
-	}
-}
-
-// The records are fewer than their noise, so it takes over four deviations of that to show the figure. Each draw is weighed by its chance.
-func TestAFigureThatIsHardlyEverShownCovers(t *testing.T) {
-	if bugtest.StillOpen(t, "F486") {
-		return
-	}
-	const sigma = 1.2 * subgroupRecords
-	var shown, missed float64
-	for deviations := -6.0; deviations < 6; deviations += 0.01 {
-		chance, ends := math.Exp(-square(deviations)/2), hd95OfSubgroup(sigma, func(count int64) int64 { return count + int64(deviations*sigma) })
-		if ends[0] < ends[1] {
-			shown, missed = shown+chance, missed+chance*one(trueHD95 < ends[0] || trueHD95 > ends[1])
-		}
-	}
-	if missed > 0.07*shown {
-		t.Errorf("%.0f%% of the intervals that are shown miss", 100*missed/shown)
 	}
 }

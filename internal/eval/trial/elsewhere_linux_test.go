@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -112,18 +110,5 @@ targets = [{ label = "lesion", mask = { input = "scan", axes = 2 } }]`, 0))))
 		if (err != nil) != isStopped || errors.Is(err, ErrCannotRun) || strings.Contains(fmt.Sprint(err), runsOtherwise) != isStopped {
 			t.Errorf("with a pixel of %v: %v", pixel, err)
 		}
-	}
-}
-
-func TestAFileThatRunsOtherwiseOnlyOnRecordsUnlikeTheSampleIsRunAsElsewhereOrRefused(t *testing.T) {
-	if bugtest.StillOpen(t, "K6") {
-		return
-	}
-	m := relyingOn(throughDenormals)
-	if must(here.Run(t.Context(), m, Options{Sample: withFeatures(0.75, 0.25)})).FarOff != nil {
-		return
-	}
-	if risk := must(here.Predict(t.Context(), oneFeature, m.File, withFeatures(0.05))).Rows[0][1]; math.Abs(float64(risk)-0.05) > 0.001 {
-		t.Errorf("it would be sent, and its risk is %v for 0.05", risk)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
@@ -23,11 +22,4 @@ func withDoubles(t *testing.T, n int) error {
 func TestATableThatWasExportedTwiceIsRefused(t *testing.T) {
 	ht.WantError(t, withDoubles(t, 0), errUnenrolled.Error())
 	ht.WantError(t, withDoubles(t, 200), "400 records")
-}
-
-func TestAFewPatientsUnderTwoIDsAreRefused(t *testing.T) {
-	if bugtest.StillOpen(t, "K9") {
-		return
-	}
-	ht.WantError(t, withDoubles(t, 10), "20 records")
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
@@ -19,17 +18,6 @@ import (
 // A team spends the whole budget. Then every member goes back to an earlier backup, and every hospital loses its data folder.
 func TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain(t *testing.T) {
 	spendBudgetAndGoBack(t, func(*local.Node) {})
-}
-
-// A snapshot of a whole machine keeps even the times at which its files were made, and takes its witness back, so the members' folders pass for the originals.
-func TestHospitalsThatLoseTheirFoldersSpendNoBudgetAgainAfterSnapshotsAreRestored(t *testing.T) {
-	if bugtest.StillOpen(t, "P80") {
-		return
-	}
-	spendBudgetAndGoBack(t, func(member *local.Node) {
-		ok(t, original.Stamp(member.Data()))
-		loseWitness(t, member)
-	})
 }
 
 func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {

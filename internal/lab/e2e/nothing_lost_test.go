@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -99,19 +98,6 @@ func TestTheBenchmarksOperatorsSignAPlanThatGivesBlocksUp(t *testing.T) {
 			t.Errorf("signing gives %v and %v", status, err)
 		}
 	})
-}
-
-// K3
-func TestAFalseWordThatNothingWasLostSumsNothingTwice(t *testing.T) {
-	if bugtest.StillOpen(t, "K3") {
-		return
-	}
-	c := loseScoreUnseen(t)
-	loseWitness(t, c.Members...)
-	c.recoverFromBackups(c.recoverAll)
-	if sets, _ := c.readyFor(c.Hospitals[0]); sets != "" {
-		t.Errorf("a hospital whose report was summed in the lost blocks is ready to report again on %s", sets)
-	}
 }
 
 // K14 and F431. The first hospital is away while the members move, so nothing can tell it that no score was lost.

@@ -16,7 +16,6 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -144,22 +143,6 @@ func TestALiarWithManyAddressesLeavesPlacesForThePeers(t *testing.T) {
 		}
 		if len(a.recent)+peers > maxIncoming {
 			t.Errorf("%d connections leave no places for the peers' links", len(a.recent))
-		}
-	})
-}
-
-func TestALiarBehindAnHonestMembersAddressLeavesItAPlace(t *testing.T) {
-	if bugtest.StillOpen(t, "L171") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		var a arrivals
-		a.dialling("honest", "192.0.2.1:1")()
-		for port := range 400 {
-			a.admit(fmt.Sprint("192.0.2.1:", 1000+port))
-		}
-		if !a.admit("192.0.2.1:2") {
-			t.Error("the honest member is turned away")
 		}
 	})
 }

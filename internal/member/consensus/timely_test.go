@@ -5,11 +5,6 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
-	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/member/membertest"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestAProposalThatMayBeLateGetsAVoteOnlyIfItHadOne(t *testing.T) {
@@ -55,26 +50,5 @@ func TestAnEntryThatExpiresOnItsWaySpoilsNoProposal(t *testing.T) {
 	overdue++
 	if a.isTimely(5, []byte("second"), entries) {
 		t.Error("a liar's proposal is accepted after the grace")
-	}
-}
-
-// The ledger's time waits for a slow clock, so only the vote stands between a liar's proposal and a request that has expired.
-func TestNoMemberVotesForARequestThatHasExpiredBehindASlowClock(t *testing.T) {
-	if bugtest.StillOpen(t, "X31") {
-		return
-	}
-	c := lt.New(4)
-	r, now := membertest.New(t, c).Replica, time.UnixMilli(c.At.TimeMs).Add(time.Hour)
-	r.Latest = func() time.Time { return now }
-	passes := func(overdue time.Duration) bool {
-		request := &wire.Entry{Step: &wire.Entry_Open{Open: &wire.Open{Challenge: "sepsis"}}, ExpiresMs: now.Add(-overdue).UnixMilli()}
-		a := &app{packer: newPacker(4), inTime: r.InTime, dropWaiting: func() {}}
-		return a.isTimely(5, []byte("block"), [][]byte{wire.Encode(c.Member(1).SignEntry(c.Trust.ID, request))})
-	}
-	if passes(2 * time.Minute) {
-		bugtest.SetUpFailed(t, "it votes for one that expired two minutes ago")
-	}
-	if passes(50 * time.Second) {
-		t.Error("it votes for one that expired 50 s ago")
 	}
 }

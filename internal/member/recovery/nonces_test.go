@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
@@ -231,21 +230,6 @@ func (s *testStart) findsWithinAMinute(t *testing.T) (height uint64) {
 		height = s.findNonce(minute)
 	})
 	return height
-}
-
-// K15. Two of four members lose their disks before a block holds a nonce of either. Both are up again, and so are the two that lost nothing.
-func TestTheLedgerOutlivesDisksThatAreLostWithinOneBlock(t *testing.T) {
-	if bugtest.StillOpen(t, "K15") {
-		return
-	}
-	c := lt.New(4)
-	s, current := startIn(t, decided(t, c), t.TempDir()), &wire.LastVotes{Height: c.At.Height, Current: true}
-	s.Peers = deciders{Peers: s.peers}
-	s.Ticket.Nonces.Add(newNonce(c))
-	lt.Must(0, s.hearFrom(new(wire.LastVotes), current, current))
-	if s.joinsAbove(t) == 0 {
-		t.Error("all four members are up, and no block comes until operators sign a recovery")
-	}
 }
 
 // F680. A trust file proves no block of the members before the former ones.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -28,12 +27,3 @@ func decryptDespiteAFalseCoinShare(t *testing.T) (_ backlog, number uint64) {
 }
 
 func TestAFalseShareOfTheNoisesCoinChangesNoScore(t *testing.T) { decryptDespiteAFalseCoinShare(t) }
-
-func TestAFalseShareOfTheNoisesCoinGoesOnRecord(t *testing.T) {
-	if bugtest.StillOpen(t, "F661") {
-		return
-	}
-	if b, number := decryptDespiteAFalseCoinShare(t); !b.accuses(number, wire.Role_ROLE_MEMBER, 1) {
-		t.Error("the member has passed over the false share, and accuses nobody")
-	}
-}

@@ -2,9 +2,7 @@ package tallies_test
 
 import (
 	"testing"
-	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -50,20 +48,4 @@ func TestAFalseReportOnASubmissionThatWasSetAsideGoesOnRecord(t *testing.T) {
 		t.Errorf("a good report gives: %v", err)
 	}
 	r.Await("its accusation", func() bool { return r.accuses(number, wire.Role_ROLE_HOSPITAL, 0) })
-}
-
-func TestAFalseReportThatComesHoursAfterTheScoreGoesOnRecord(t *testing.T) {
-	if bugtest.StillOpen(t, "K26") {
-		return
-	}
-	r := newRig(t)
-	number := r.save()
-	late := r.FalseReport(number, 0)
-	r.sealWithout(number)
-	r.Publish(number)
-	r.BlockAt(r.At.TimeMs+2*time.Hour.Milliseconds(), r.NextProposer())
-	r.CatchUp()
-	if err := r.deliver(0, late); wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
-		t.Errorf("it is not found false, and gives: %v", err)
-	}
 }

@@ -214,6 +214,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-withdrawal-waits](2027-01-08-a-withdrawal-waits.md) | why a withdrawal breaks off no report, and when one is given up |
 | [one-gate](2027-01-09-one-gate.md) | where a hospital's consent is checked, and which lines must be written as false |
 | [a-memo-on-the-ledger](2027-01-09-a-memo-on-the-ledger.md) | how a restored hospital finds that it has forgotten a withdrawal |
+| [a-withdrawal-waits-for-its-memo](2027-01-10-a-withdrawal-waits-for-its-memo.md) | why the command waits for a routine memo, and reports no longer do |
 | [rollbacks](2027-01-09-rollbacks.md) | a witness off the disk, certificates that anyone may bring, and a halt at a proved fork |
 | [ranges](2027-01-09-ranges.md) | why slopes at the noisy counts let wrong figures through, what replaced them, and the allowance for the grid |
 | [a-teams-best](2027-01-09-a-teams-best.md) | why the rules keep a team's best over each cohort, and ask again for the merits of old scores |

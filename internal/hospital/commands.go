@@ -52,3 +52,11 @@ func Withdraw(ctx context.Context, cfg *Config, ids []string) ([]Withdrawal, err
 func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set, joined Challenge) (*enrolment.Foresight, error) {
 	return enrolment.Foresee(ctx, spec, sample, joined)
 }
+
+// WithdrawalPatience is [enrolment.WithdrawalPatience].
+const WithdrawalPatience = enrolment.WithdrawalPatience
+
+// Rejoin is [enrolment.Rejoin].
+func Rejoin(ctx context.Context, cfg *Config, challenge string) (wasRetired bool, _ error) {
+	return enrolment.Rejoin(ctx, cfg, challenge)
+}

@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
 		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b, AuditLog: kept,
-			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, RenewMemo: keeper.RenewMemo,
+			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent,
 			Witness: m.Witness, Recalls: recalls, Log: log, Fail: fail})
 	})
 	parts.Go(func() {

@@ -1,6 +1,6 @@
 # F683: a fresh copy of old settings rejoins a challenge
 
-**Status:** open
+**Status:** fixed.
 
 **Found by:** an independent test of a hospital's restores.
 
@@ -11,9 +11,12 @@ It also shows with old times, if the hospital had left by restoring a still olde
 ## Cause
 Writing `report = true` is the documented way to rejoin. An operator who turns `false` back into `true` leaves the same bytes, with the same new time, as such a copy does. The data folder and the ledger are the same too, so no node can act differently on the two.
 
-## What was weighed
-A fix must change how one rejoins: by a setting that names the retirement, as `withdrawn_replaces` names a list. That would break every script and operator that follows version 2's guide, and was not built.
-Waiting for `hospital enrol` would not do, since an operator may well run that after a restore.
+## Fix
+Only `hospital rejoin` ends a retirement, and `report = true` means nothing. The command notes the ledger's height in the data folder, and that overrules only the memos which the ledger had by then.
+It returns once a memo of its own is in, which voids any that the node had on its way. The guesses of F323, F453, F682, F720 and F721 are gone.
+
+## Cost
+A script that wrote `report = true` must run the command.
 
 ## Tests
-`enrolment.TestACopyOfOlderSettingsUndoesNoRetirement` is marked. Its steps are those of the case "written afterwards" in F682's test, which must rejoin until the way to do so changes.
+`enrolment.TestNoSettingsUndoARetirement`, `enrolment.TestRejoiningUndoesOnlyTheRetirementsBeforeIt` and `e2e.TestOnlyTheCommandRejoinsAndNoCopyRepeatsIt`.

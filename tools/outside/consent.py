@@ -13,6 +13,12 @@ def enrol(clients, hospital, *flags, **notes):
     return clients.call("enrol", "hospital", "enrol", *flags, folder=hospital, party=hospital, at_node=hospital, timeout=10, **notes)
 
 
+def rejoin(clients, hospital, challenge, settings):
+    write(f"{hospital}/hospital.toml", settings)
+    clients.call("enrol", "hospital", "rejoin", challenge, folder=hospital, party=hospital, at_node=hospital, timeout=10, must_work="349")
+    enrol(clients, hospital, must_work="349")
+
+
 @scenario
 def enrolment(c, clients, rng):
     """Running hospitals hold half of an export while a challenge opens. They enrol the whole later, each with a list of teams, through cuts and outages."""
@@ -87,8 +93,7 @@ def withdrawals(c, clients, rng):
             clients.wait(owed)
         sleep(10)
         c.history.write("consent given again")
-        write(f"{hospital}/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
-        enrol(clients, hospital, must_work="349")
+        rejoin(clients, hospital, "retired", settings)
 
 
 def withdraw_with_a_backlog(c, clients, members, cut_for=5):
@@ -108,8 +113,7 @@ def withdraw_with_a_backlog(c, clients, members, cut_for=5):
         mend()
         sleep(30)
         c.history.write("backlog withdrawn", before=before, after=clients.progress()[1])
-        write("h0/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
-        enrol(clients, "h0", must_work="349")
+        rejoin(clients, "h0", "exact", settings)
 
 
 @scenario

@@ -32,12 +32,13 @@ def admit_with_withdrawals(c, **terms):
 
 
 def withdraw(c, clients, hospital, panel="test", queued=(), paused=False, challenge="patients", rows=ROWS):
-    """The command is given again until it succeeds, as the guide says. queued has the tallies whose reports surely have not left.
+    """The command is given again until it says that the withdrawal is in force. It must hold from then on, saved or not, since no machine is lost whole.
+    queued has the tallies whose reports surely have not left.
     A node that is paused cannot confirm it, and has nothing queued."""
     began, ids = time.time(), [f"patient-{hospital}-{challenge}-{panel}-{row}" for row in rows]
     def is_done():
-        error = clients.call("withdraw", "hospital", "withdraw", *ids, folder=hospital, party=hospital, timeout=20).get("error")
-        return not error or (paused and error.startswith("the patients are withdrawn"))
+        error = clients.call("withdraw", "hospital", "withdraw", *ids, folder=hospital, party=hospital, timeout=3).get("error")
+        return not error or "that is not yet saved" in error or (paused and error.startswith("the patients are withdrawn"))
     if not until(is_done, 90, step=1):
         raise RuntimeError(f"the patients of {hospital} could not withdraw")
     c.history.write("withdrew", node=hospital, challenge=challenge, final=panel == "final", rows=list(rows), began=began, queued=list(queued))

@@ -5,7 +5,7 @@ import subprocess
 from time import sleep
 
 import operators
-from consortium import each, read, until, write
+from consortium import each, read, until
 from history import references
 from promises import describe, promise
 from scenarios import SHARP_NOISE, churn, expect, scenario, usual_start
@@ -70,7 +70,8 @@ def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered
         sleep(1)
     if recovered:  # which lost nothing, so its operator lets it run once and then brings the challenges back, as operations.md says
         until(lambda: "retired" in read(f"{hospital}/log"), 20)
-        write(f"{hospital}/hospital.toml", read(f"{hospital}/hospital.toml").replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
+        for name in c.challenges:
+            clients.call("enrol", "hospital", "rejoin", name, folder=hospital, party=hospital, at_node=hospital, must_work="304")
     c.admit("later", noise=SHARP_NOISE)
     c.open("later")
     clients.submit("t0", "later", deadline=("304", 60))

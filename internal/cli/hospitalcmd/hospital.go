@@ -17,7 +17,7 @@ import (
 )
 
 func (a *app) hospital() *cobra.Command {
-	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalAsk(), a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalResults(), a.hospitalAudit(), a.worker())
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalAsk(), a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalRejoin(), a.hospitalResults(), a.hospitalAudit(), a.worker())
 }
 
 // configFlag adds --config, and --proxy, which replaces the proxy in that file.
@@ -36,8 +36,12 @@ func readConfig(cmd *cobra.Command, path string) (*hospital.Config, error) {
 
 // patienceFlag adds --timeout to a command whose own work grows with the records. Only each wait for the members counts.
 func patienceFlag(cmd *cobra.Command) (patience func() time.Duration) {
+	return waitFlag(cmd, 20*time.Second, "keep trying members with each question")
+}
+
+func waitFlag(cmd *cobra.Command, usual time.Duration, toDo string) (patience func() time.Duration) {
 	const forEver = 365 * 24 * time.Hour
-	timeout := cmd.Flags().Duration("timeout", 20*time.Second, "how long to keep trying members with each question; 0 for no limit")
+	timeout := cmd.Flags().Duration("timeout", usual, "how long to "+toDo+"; 0 for no limit")
 	return func() time.Duration { return cmp.Or(max(*timeout, 0), forEver) }
 }
 

@@ -17,10 +17,11 @@ func (a *app) hospitalWithdraw() *cobra.Command {
 		Short: "Leave patients out of all later scores and training, for good",
 		Long: `Leave the patients with these ids out of every report that has yet to leave this machine, in all of the
 hospital's sets and for good. Nobody outside is told. Keep their rows in the enrolled files, which are frozen.
-It takes effect when it succeeds, and first waits for any report that is already on its way.
-It needs no member, takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
+It is in force at once, and needs no member for that. It succeeds once any report that was on its way has left, and the
+node's next routine memo has put the withdrawal on the ledger, sealed, where it outlasts this machine. That takes about
+a minute at most. It takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
 	}
-	config, patience := configFlag(cmd), patienceFlag(cmd)
+	config, patience := configFlag(cmd), waitFlag(cmd, hospital.WithdrawalPatience, "wait for the withdrawal to be saved")
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, ids []string, cfg *hospital.Config) error {
 		for i, id := range ids {
 			ids[i] = strings.TrimSpace(id)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,9 +33,7 @@ type assignment struct {
 	stage         atomic.Int32
 	fetching      atomic.Bool
 	awaitsMembers atomic.Bool                // for its coin, or to send its report
-	awaitMemo     func(context.Context) bool // for the one that was asked for as it began; nil if nobody can withdraw
 	lacksShares   atomic.Int32               // of its coin, once it has asked for those twice in vain
-	noted         sync.Once
 	givenUp       atomic.Int32               // how many of its reports have been
 	logging       atomic.Pointer[time.Time]  // since when its report has been going onto the disk, or nil
 	early         atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
@@ -139,9 +136,6 @@ func (a *assignment) consent() delivery.Consent {
 
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 	a.note("proved")
-	if !a.hasMemo(ctx) {
-		return ctx.Err()
-	}
 	a.awaitQuorum(ctx)
 	if err := a.confirmConsent(); err != nil {
 		return err
@@ -166,13 +160,6 @@ func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 		return worker.ErrLineDown
 	}
 	return err
-}
-
-// hasMemo waits until the ledger knows of all who had withdrawn when the task began. It does so whether or not any had, or the wait would show that.
-func (a *assignment) hasMemo(ctx context.Context) bool {
-	a.awaitsMembers.Store(true)
-	defer a.awaitsMembers.Store(false)
-	return a.awaitMemo == nil || a.awaitMemo(ctx)
 }
 
 // awaitQuorum keeps a long outage from costing one proof after another. The wait has an end, since fewer members can pass a report on.
@@ -204,7 +191,6 @@ func (a *assignment) send(ctx context.Context, report *worker.Report, consent de
 		c.Fail(err)
 		return err
 	}
-	a.noted.Do(func() { c.RenewMemo() }) // once, or a report that a withdrawal has had made again would show
 	a.Reach(worker.Delivering)
 	a.note("sent")
 	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, consent)

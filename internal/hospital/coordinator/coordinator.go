@@ -32,8 +32,6 @@ type Parts struct {
 	Fail        func(error) // stops the hospital
 	// ConfirmConsent brings the seats within what the operator allows at this moment.
 	ConfirmConsent func()
-	// RenewMemo is [enrolment.Keeper.RenewMemo].
-	RenewMemo func() (await func(context.Context) bool)
 	// Witness is the history's: it returns once a height is on disk, in the data folder and outside it.
 	Witness func(height uint64, log *slog.Logger) error
 	// Recalls is for [enrolment.Keeper.AnswerRecalls].

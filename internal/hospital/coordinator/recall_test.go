@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"path/filepath"
@@ -37,7 +36,7 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 	set := &recordset.Set{Spec: &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: 1}}, Records: new(records.Set)}
 	synctest.Test(t, func(t *testing.T) {
 		panel := form.TestPanel("sepsis")
-		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, RenewMemo: func() func(context.Context) bool { return nil }}}
+		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
 		c.Witness = func(uint64, *slog.Logger) error { return nil }
 		report := &assignment{coordinator: c, set: set, form: form.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
 		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true, Withdrawn: earlier}}, make(chan error, 1)
@@ -56,21 +55,5 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 		if err := <-ended; !errors.Is(err, worker.ErrWithdrawal) {
 			t.Errorf("its task is told %v", err)
 		}
-	})
-}
-
-// F140.
-func TestNoReportIsSignedBeforeTheLedgerHasItsTasksMemo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		kept, passed := make(chan bool), make(chan bool, 1)
-		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() { passed <- true }}}
-		a := &assignment{coordinator: c, form: form.Form{Tally: new(wire.Tally)}, awaitMemo: func(context.Context) bool { return <-kept }}
-		go a.Deliver(t.Context(), new(worker.Report))
-		synctest.Wait()
-		if len(passed) > 0 {
-			t.Fatal("it has not waited")
-		}
-		kept <- true
-		<-passed
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
 // This file is the gate: it holds enrolled records against the settings of the moment. All work needs a seat, and only it gives one.
@@ -21,6 +22,8 @@ type gate struct {
 	found    Seats
 	holdings []holding
 	memo     memo
+	// anyMayWithdraw is true if patients can, from some set that the ledger has, whether or not it is ready.
+	anyMayWithdraw bool
 
 	since ledgerNews
 
@@ -33,8 +36,9 @@ type gate struct {
 
 // ledgerNews is all on the ledger that can rule out a seat after its survey, but for a recovery.
 type ledgerNews struct {
-	memo    memo   // a machine that resumes from a snapshot finds a later one than its own
-	trouble string // why that could not be heeded, or ""
+	memo    memo    // a machine that resumes from a snapshot finds a later one than its own
+	retired dutySet // those of its retirements that hold, since they were not rejoined after it
+	trouble string  // why that could not be heeded, or ""
 	roster  uint32
 }
 
@@ -44,13 +48,19 @@ func (k *Keeper) heedLedger() bool {
 	k.since = ledgerNews{roster: k.registrar.site.Verifier.Trust().Epoch()}
 	if d, _ := k.duties.Get(); d != nil {
 		var err error
-		k.since.memo, err = k.registrar.heedMemo(d.Record, d.Height)
+		k.since.memo, err = k.registrar.heedMemo(d.Record)
 		if err != nil {
 			k.since.trouble = err.Error()
 		}
+		for i, duty := range d.Record.GetDuties() {
+			if k.since.memo.isRetired(i) && k.registrar.memory.IsRetired(form.ChallengeOf(duty.Panel)) {
+				k.since.retired.add(i)
+			}
+		}
 	}
-	if k.since.memo.Retired != before.memo.Retired {
+	if k.since.retired != before.retired {
 		wait.Nudge(k.surveyDue) // which says so
+		wait.Nudge(k.memoDue)   // in case the folder has retired more
 	}
 	return k.since != before
 }
@@ -76,7 +86,7 @@ func (k *Keeper) setSeats() {
 	}
 	allowed, refusals := Seats{}, map[string]string{}
 	for _, l := range k.listed {
-		if k.found[l.Panel] == nil || k.mistake != "" || k.registrar.memory.IsRetired(l, k.listed) {
+		if k.found[l.Panel] == nil || k.mistake != "" || l.Retired || k.registrar.memory.IsRetired(l.Challenge) {
 			continue
 		}
 		seat, err := k.admit(l, *k.found[l.Panel], all)

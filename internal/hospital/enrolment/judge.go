@@ -39,7 +39,7 @@ type standing struct {
 
 var (
 	errNotListed     = errors.New("the settings do not list these records, which the hospital has enrolled")
-	errRetired       = errors.New("these records were retired, by report = false, by a fork of the ledger, by a recovery that may have lost a pending score, or because its members were restored from copies and this data folder is too new or too old to rule a fork out; report = true undoes that, which is not safe if any score was lost, and then, or in settings that are older than the retirement, counts only once \"tallyboard hospital enrol\" has run without it")
+	errRetired       = errors.New(`these records were retired, by report = false, by a fork of the ledger, by a recovery that may have lost a pending score, or because its members were restored from copies and this data folder is too new or too old to rule a fork out; only "tallyboard hospital rejoin" undoes that, which is not safe if any score was lost`)
 	errFinalFirst    = errors.New("the final's records must be enrolled before these; put them right, or remove final_records from the settings")
 	errStillReading  = errors.New("the records are still being read")
 	errAwaitsCommand = errors.New(`these records are not enrolled; run "tallyboard hospital enrol"`)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -44,11 +43,8 @@ type Keeper struct {
 	configPath string
 	surveyDue  chan struct{} // is nudged when the gate first refuses a seat
 	memoDue    chan struct{}
-	memoWanted chan struct{}       // is nudged by each [Keeper.RenewMemo]
-	memosAsked atomic.Uint64       // how many of those there have been
-	memosKept  wait.Latest[uint64] // and how many the ledger has answered
-	settled    atomic.Bool         // every listed set is enrolled and in order
-	heeded     atomic.Uint64       // the seats allow for every recovery up to this height
+	settled    atomic.Bool   // every listed set is enrolled and in order
+	heeded     atomic.Uint64 // the seats allow for every recovery up to this height
 
 	// Only Run uses these.
 	registrar *registrar
@@ -65,8 +61,8 @@ type Keeper struct {
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1), memoDue: make(chan struct{}, 1), memoWanted: make(chan struct{}, 1),
-		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), gate: gate{listed: listed, draft: draft{}.telling(listed)},
+		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1), memoDue: make(chan struct{}, 1),
+		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), gate: gate{listed: listed},
 	}
 }
 
@@ -89,7 +85,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			}
 		}
 		d, newDuties := k.duties.Get()
-		if !bytes.Equal(d.Generation, before.Generation) || (before.Rules != 0 && d.Rules != before.Rules) {
+		if !bytes.Equal(d.Generation, before.Generation) {
 			wait.Nudge(k.memoDue)
 		}
 		before = d
@@ -162,7 +158,7 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		k.setSeats()
 	}
 	if k.configPath == "" {
-		return k.listed, nil
+		return k.listed, k.registrar.memory.HeedSettings(k.listed)
 	}
 	var withdrawn []string
 	changed := false
@@ -170,16 +166,15 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 	if err == nil {
 		cfg.Data = k.registrar.site.Data // another takes a restart
 		if joined := cfg.Joined(); !reflect.DeepEqual(joined, k.joined) {
+			earlier := k.listed
 			k.joined, changed = joined, true
 			k.listed, _ = settings.Listings(joined) // they were checked as they were read
-			earlier := k.leaves
-			k.draft = k.draft.telling(k.listed)
-			if !maps.Equal(earlier, k.leaves) {
+			if !slices.EqualFunc(earlier, k.listed, func(a, b settings.Listing) bool { return a.Retired == b.Retired }) {
 				wait.Nudge(k.memoDue)
 			}
 		}
 		withdrawn, err = cfg.ReadWithdrawn()
-		err = errors.Join(err, k.registrar.memory.HeedSettings(k.configPath, k.listed))
+		err = errors.Join(err, k.registrar.memory.HeedSettings(k.listed))
 	}
 	if err != nil {
 		if k.mistake != err.Error() {
@@ -259,10 +254,11 @@ func (k *Keeper) publish(standings []*standing) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.found == nil || (found.allowWithdrawals() && !k.found.allowWithdrawals()) {
+	allows := slices.ContainsFunc(standings, (*standing).allowsWithdrawals)
+	if k.found == nil || (allows && !k.anyMayWithdraw) {
 		wait.Nudge(k.memoDue)
 	}
-	k.found, k.holdings, k.memo = found, holdingsOf(standings), k.registrar.memo
+	k.found, k.holdings, k.memo, k.anyMayWithdraw = found, holdingsOf(standings), k.registrar.memo, allows
 	k.setSeats()
 }
 

@@ -10,14 +10,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -33,8 +35,8 @@ func TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain(t *testing
 	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: form.TestPanel("stroke")}, {Panel: panel}}}
 	kept := lost.nextMemo(memo{}, record, draft{withdrawn: []string{"7", "8"}})
 	for name, c := range map[string]struct {
-		list, top, line             string
-		hadLeft, lineIsOld, reports bool
+		list, top, line           string
+		hadLeft, rejoins, reports bool
 	}{
 		"no list":                   {},
 		"an older list":             {list: "7"},
@@ -44,17 +46,20 @@ func TestARestoredMachineReportsNothingUntilItHasEveryWithdrawalAgain(t *testing
 		"overruled":                 {list: "7", top: fmt.Sprintf("withdrawn_replaces = '%x'\n", kept.Digest[:4]), reports: true},
 		"overruled at another time": {list: "7", top: "withdrawn_replaces = '0123abcd'\n"},
 		"it had left":               {list: "7 8", hadLeft: true},
-		"an older report = true":    {list: "7 8", hadLeft: true, line: "report = true", lineIsOld: true},
-		"and joins again":           {list: "7 8", hadLeft: true, line: "report = true", reports: true},
+		"an older report = true":    {list: "7 8", hadLeft: true, line: "report = true"},
+		"and joins again":           {list: "7 8", hadLeft: true, rejoins: true, reports: true},
 	} {
-		last := lost.nextMemo(kept, record, draft{withdrawn: []string{"7", "8"}, leaves: map[string]bool{"sepsis": c.hadLeft}})
+		last := kept
+		if c.hadLeft {
+			last.Retired.add(1)
+		}
 		record.Memo = last.seal(lost.site)
 		cfg := lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", northTop+table)))
 		k := keeperOf(t, cfg)
 		k.registrar.site.Trust = lost.site.Trust
-		k.registrar.memo = lt.Must(k.registrar.heedMemo(record, 9))
-		if !c.lineIsOld {
-			k.registrar.memory.IsRetired(k.listed[0], k.listed)
+		k.registrar.memo = lt.Must(k.registrar.heedMemo(record))
+		if c.rejoins {
+			lt.Must(0, k.registrar.memory.Rejoin("sepsis", 9))
 		}
 		ht.WantError(t, os.WriteFile(cfg.Path, []byte(c.top+northTop+table+c.line), 0o600), "")
 		surveyAlone(t, k, map[string]*recordset.Set{panel: set})
@@ -115,10 +120,10 @@ func (k *Keeper) wouldReport() bool {
 
 // F321.
 func TestARunningNodeHeedsALaterMemo(t *testing.T) {
-	for i, later := range []draft{{}, {withdrawn: []string{"7"}}, {leaves: map[string]bool{"sepsis": true}}} {
+	for i, later := range []memo{{}, {Patients: 1, Digest: [32]byte{7}}, {Retired: dutySet{1}}} {
 		for _, line := range []string{"", "report = true"} {
 			k, record := running(t, "", line)
-			record.Memo = k.registrar.nextMemo(memo{}, record, later).seal(k.registrar.site)
+			record.Memo = later.seal(k.registrar.site)
 			k.duties.Set(&duties.State{Height: 9, Record: record})
 			if k.wouldReport() != (i == 0) {
 				t.Errorf("with %q, after the memo %v, it reports: %t", line, later, i != 0)
@@ -142,27 +147,23 @@ func TestARefusalOfAnOutgrownKeyIsCheckedAgainAtAChangeOfMembers(t *testing.T) {
 	}
 }
 
-// F323.
-func TestAReportTrueUndoesOnlyTheRetirementsBeforeIt(t *testing.T) {
-	k, record := running(t, "", "report = true")
+// F323 and F453. A memo that the ledger had taken by the time of the command is older than that, however late the node reads it.
+func TestRejoiningUndoesOnlyTheRetirementsBeforeIt(t *testing.T) {
+	k, record := running(t, "", "")
 	r := k.registrar
 	lt.Must(0, r.memory.Retire("sepsis"))
 	left := r.nextMemo(memo{}, record, draft{})
 	if !left.isRetired(0) {
 		t.Fatal("the memo lacks a retirement that only the data folder has")
 	}
+	lt.Must(0, r.memory.Rejoin("sepsis", 5))
 	for i, step := range []struct {
 		memo    memo
-		height  uint64
+		heard   uint64
 		reports bool
-	}{{left, 5, true}, {memo{}, 6, true}, {left, 5, true}, {left, 7, false}} {
-		seen := &duties.State{Height: step.height, Record: &wire.Hospital{Duties: record.Duties, Memo: step.memo.seal(r.site)}}
-		if step.memo != left {
-			lt.Must(r.offerMemo(t.Context(), seen, k.drafted(), false))
-		}
-		k.duties.Set(seen)
-		k.ConfirmConsent()
-		if k.registrar.memory.IsRetired(k.listed[0], k.listed) == step.reports {
+	}{{left, 5, true}, {memo{}, 6, true}, {left, 4, true}, {left, 7, false}, {memo{}, 8, false}} {
+		k.duties.Set(&duties.State{Height: 9, Record: &wire.Hospital{Duties: record.Duties, Memo: step.memo.seal(r.site), HeardHeight: step.heard}})
+		if k.wouldReport() != step.reports {
 			t.Errorf("at step %d, it reports: %t", i, !step.reports)
 		}
 	}
@@ -184,7 +185,7 @@ func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
 		t.Error("an empty folder's memo forgets the choice")
 	}
 	record.Memo = kept.seal(lost.site)
-	lt.Must(next.heedMemo(record, 9))
+	lt.Must(next.heedMemo(record))
 	noLedger, cancel := context.WithCancel(t.Context())
 	cancel()
 	for panel, want := range chosen {
@@ -194,73 +195,51 @@ func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
 	}
 }
 
-// F453. The memo of the report = false reaches the ledger only after the node has read report = true.
-func TestAMemoThatIsStillOnItsWayVoidsNoReportTrue(t *testing.T) {
-	k, record := running(t, "", "report = true")
-	r, leaving := k.registrar, draft{leaves: map[string]bool{"sepsis": true}}
-	noLedger, cancel := context.WithCancel(t.Context())
-	cancel()
-	lt.Must(0, r.memory.Retire("sepsis"))
-	late, _ := r.offerMemo(noLedger, &duties.State{Height: 5, Record: record}, leaving, false)
-	if next, _ := r.offerMemo(noLedger, &duties.State{Height: 5, Record: record}, k.drafted(), false); next == nil {
-		t.Error("no memo follows the one that is on its way")
-	}
-	k.duties.Set(&duties.State{Height: 6, Record: &wire.Hospital{Duties: record.Duties, Memo: late, HeardHeight: 6}})
-	k.ConfirmConsent()
-	if r.memory.IsRetired(k.listed[0], k.listed) {
-		t.Error("the challenge is retired again")
-	}
-}
-
-// An edit is one saving of the settings: their line on reporting, and the file's time in hours.
-type edit struct {
-	line string
-	hour int64
-}
-
-// reportsAfter has a node read each in turn.
-func reportsAfter(t *testing.T, edits ...edit) bool {
-	const text = northTop + "[[challenge]]\nname = 'sepsis'\ntraining.records = 't'\n"
-	k := keeperOf(t, lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", text))))
-	for _, e := range edits {
-		lt.Must(0, errors.Join(os.WriteFile(k.configPath, []byte(text+e.line), 0o600), os.Chtimes(k.configPath, time.Time{}, time.Unix(e.hour*3600, 0))))
-		k.ConfirmConsent()
-	}
-	return !k.registrar.memory.IsRetired(k.listed[0], k.listed)
-}
-
-const leaves, rejoins = "report = false\n", "report = true\n"
-
-// F682.
-func TestAReportTrueInOlderSettingsUndoesNoRetirement(t *testing.T) {
-	for name, c := range map[string]struct {
-		edits   []edit
-		reports bool
-	}{
-		"written afterwards":                 {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 3}}, true},
-		"files that all have one time":       {[]edit{{rejoins, 0}, {leaves, 0}, {rejoins, 0}}, true},
-		"restored":                           {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}}, false},
-		"restored after the line was gone":   {[]edit{{rejoins, 1}, {leaves, 2}, {"", 3}, {rejoins, 1}}, false},
-		"restored, and edited elsewhere":     {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}, {rejoins + "# a remark", 3}}, false},
-		"restored, taken out and written":    {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 1}, {"", 3}, {rejoins, 4}}, true},
-		"restored after it had joined again": {[]edit{{rejoins, 1}, {leaves, 2}, {rejoins, 3}, {rejoins, 1}}, true},
-		"restored, and it never left":        {[]edit{{rejoins, 1}, {"", 2}, {rejoins, 1}}, true},
-		"restored after an older leaving":    {[]edit{{leaves, 1}, {rejoins, 2}, {leaves, 3}, {leaves, 1}, {rejoins, 2}}, false},
-		"restored after an older silence":    {[]edit{{"", 1}, {rejoins, 2}, {leaves, 3}, {"", 1}, {rejoins, 2}}, false},
-		"left while the clock was ahead":     {[]edit{{leaves, 900}, {rejoins, 2}, {"", 3}, {rejoins, 4}}, true},
-	} {
-		if reportsAfter(t, c.edits...) != c.reports {
-			t.Errorf("%s: it reports: %t", name, !c.reports)
+// F682 and F683. Nothing tells an operator's edit from a copy of old settings.
+func TestNoSettingsUndoARetirement(t *testing.T) {
+	k, _ := running(t, "", "report = true")
+	old := lt.Must(os.ReadFile(k.configPath))
+	for i, text := range [][]byte{old, bytes.Replace(old, []byte("report = true"), []byte("report = false"), 1), bytes.TrimSuffix(old, []byte("report = true")), old} {
+		lt.Must(0, os.WriteFile(k.configPath, text, 0o600))
+		if k.wouldReport() != (i == 0) {
+			t.Errorf("after edit %d, it reports: %t", i, i != 0)
 		}
 	}
 }
 
-// F683. A plain cp gives the old settings a new time.
-func TestACopyOfOlderSettingsUndoesNoRetirement(t *testing.T) {
-	if bugtest.StillOpen(t, "F683") {
-		return
-	}
-	if reportsAfter(t, edit{rejoins, 1}, edit{leaves, 2}, edit{rejoins, 3}) {
-		t.Error("it reports on a challenge that it has left")
+func TestMemosFollowOnlyTheClockAndTheWork(t *testing.T) {
+	const soon, gap, beat = time.Second, memoGap, memoEvery
+	for name, c := range map[string]struct {
+		then func(*Keeper, *wire.Duty)
+		want time.Duration
+	}{
+		"nothing": {func(*Keeper, *wire.Duty) {}, beat},
+		"a withdrawal": {func(k *Keeper, _ *wire.Duty) {
+			lt.Must(0, lt.Must(settings.ReadConfig(k.configPath)).WriteWithdrawn([]string{"7"}))
+		}, beat},
+		"a wait":   {func(_ *Keeper, duty *wire.Duty) { duty.IdleMs = 1000 }, beat},
+		"a task":   {func(_ *Keeper, duty *wire.Duty) { duty.Owed = []uint64{1, 2} }, gap},
+		"a report": {func(_ *Keeper, duty *wire.Duty) { duty.Owed, duty.Delivered = nil, 1 }, gap},
+		"leaving": {func(k *Keeper, _ *wire.Duty) {
+			lt.Must(0, os.WriteFile(k.configPath, append(lt.Must(os.ReadFile(k.configPath)), "report = false"...), 0o600))
+		}, soon},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			k, record := running(t, "", "")
+			record.Duties[0].Owed = []uint64{1}
+			before, began := &duties.State{Record: record}, time.Now()
+			k.duties.Set(before)
+			<-k.memoDue
+			time.AfterFunc(soon, func() {
+				now := proto.CloneOf(record)
+				c.then(k, now.Duties[0])
+				k.duties.Set(&duties.State{Record: now})
+				k.ConfirmConsent()
+			})
+			k.awaitNextMemo(t.Context(), before, beat)
+			if got := time.Since(began); got != c.want {
+				t.Errorf("after %s, the next memo comes in %v", name, got)
+			}
+		})
 	}
 }

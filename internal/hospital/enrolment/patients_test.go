@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +21,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -144,12 +148,29 @@ func closedProxy(t *testing.T) string {
 // K21.
 func TestAPatientWithdrawsWhileTheLedgerIsStopped(t *testing.T) {
 	cfg := offline(t, "[[challenge]]\nname = 'unserved'\nrecords = '"+ht.WriteFile(t, "records.csv", "id,z\nc,1\n")+"'\n[[challenge]]\nname = 'unwritten'\nrecords = 'none.csv'\n")
-	for _, c := range [][2]string{{"nobody", "no listed set has"}, {"a", ""}, {"b", "its terms and its size allow 1"}, {"c", ""}} {
+	for _, c := range [][2]string{{"nobody", "no listed set has"}, {"a", "not yet saved"}, {"b", "its terms and its size allow 1"}, {"c", "not yet saved"}} {
 		_, err := Withdraw(t.Context(), cfg, c[:1])
 		ht.WantError(t, err, c[1])
 	}
 	if ids := lt.Must(cfg.ReadWithdrawn()); !slices.Equal(ids, []string{"a", "c"}) {
 		t.Errorf("the list has %q", ids)
+	}
+}
+
+// F140.
+func TestAWithdrawalSucceedsOnlyOnceTheLedgersMemoHasItsPatients(t *testing.T) {
+	for inMemo, refusal := range map[string]string{"": "has not got a memo", "x": "has not got a memo", "x a": "", "a x y": "", "x a lost": "its list lacks some of them"} {
+		cfg := offline(t, "")
+		node, s := lt.Must(durable.Lock(cfg.Data)), lt.Must(site.Open(cfg))
+		lt.Must(0, cfg.WriteWithdrawn([]string{"x", "a", "y"}))
+		showMemo(cfg.Data, memo{}.with(marksOf(s, strings.Fields(inMemo))).seal(s))
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		ht.WantError(t, awaitSaved(ended, s, cfg, []string{"a"}), refusal)
+		node.Close()
+		_, err := Withdraw(t.Context(), cfg, []string{"a"})
+		ht.WantError(t, err, strings.Replace(refusal, "has not got a memo", "the node is not running", 1))
+		s.Close()
 	}
 }
 
@@ -161,14 +182,14 @@ func TestACommandKeepsReportFalseWithoutTheLedger(t *testing.T) {
 	cfg.Challenges[0].Report = nil
 	r := lt.Must(openRegistrar(cfg, nil))
 	defer r.site.Close()
-	if listed := lt.Must(settings.Listings(cfg.Joined())); !r.memory.IsRetired(listed[0], listed) {
+	if !r.memory.IsRetired("sepsis") {
 		t.Error("without the line, the hospital reports again")
 	}
 }
 
 // N7.
 func TestAWithdrawalPartsNoFileFromItsOtherNames(t *testing.T) {
-	for want, link := range map[string]func(string, string) error{"": os.Symlink, "add the line": os.Link} {
+	for want, link := range map[string]func(string, string) error{"not yet saved": os.Symlink, "add the line": os.Link} {
 		cfg, managed := offline(t, ""), t.TempDir()
 		file, list := filepath.Join(managed, "hospital.toml"), ht.WriteFile(t, "list.txt", "")
 		ht.WantError(t, errors.Join(os.Rename(cfg.Path, file), link(file, cfg.Path), os.Symlink(list, filepath.Join(filepath.Dir(cfg.Path), "north.withdrawn.txt"))), "")
@@ -191,7 +212,7 @@ func TestAnIdleNodeKeepsReportFalse(t *testing.T) {
 			time.Sleep(commandsEvery)
 			synctest.Wait()
 		}
-		if listed := lt.Must(k.readSettings()); !k.registrar.memory.IsRetired(listed[0], listed) {
+		if !k.registrar.memory.IsRetired("sepsis") {
 			t.Error("without the line, the hospital reports again")
 		}
 	})

@@ -1,14 +1,12 @@
 package enrolment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -24,12 +22,10 @@ const (
 )
 
 // awaitRecall returns once no node on this folder can send a report that the settings now rule out.
-func awaitRecall(ctx context.Context, data string, patience time.Duration) error {
+func awaitRecall(ctx context.Context, data string) error {
 	if !durable.IsLocked(data) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(patience, time.Minute))
-	defer cancel()
 	if err := os.WriteFile(filepath.Join(data, recallAsked), nil, 0o600); err != nil {
 		return err
 	}

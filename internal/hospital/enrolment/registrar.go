@@ -72,8 +72,8 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
 	r.command, r.pages = cfg, map[string]*Page{}
 	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
-	r.draft = draft{withdrawn: withdrawn, replaces: cfg.WithdrawnReplaces}.telling(listed)
-	if err := m.HeedSettings(cfg.Path, listed); err != nil {
+	r.draft = draft{withdrawn: withdrawn, replaces: cfg.WithdrawnReplaces}
+	if err := m.HeedSettings(listed); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -165,10 +165,7 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 
 // noteStanding keeps what a later start must know of a set, whatever its settings or the ledger then say.
 func (r *registrar) noteStanding(st *standing) error {
-	switch {
-	case st.Retired:
-		return r.memory.Retire(st.Challenge)
-	case st.problem != nil || !st.open:
+	if st.Retired || st.problem != nil || !st.open {
 		return nil
 	}
 	return r.memory.NoteServed(st.Panel, st.set.Commitment, st.set.Spec)

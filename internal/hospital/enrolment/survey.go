@@ -30,7 +30,7 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 	if err := r.memory.Check(ctx, self, record, listed, kept.Followed); err != nil {
 		return nil, nil, err
 	}
-	r.memo, err = r.heedMemo(record, self.At().Height)
+	r.memo, err = r.heedMemo(record)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -57,7 +57,7 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 		if i < 0 {
 			i, standings = len(standings), append(standings, new(standing))
 		}
-		standings[i].toldToRetire, l.Retired = l.Retired, r.memory.IsRetired(l, listed)
+		standings[i].toldToRetire, l.Retired = l.Retired, l.Retired || r.memory.IsRetired(l.Challenge)
 		standings[i].Listing = l
 	}
 	return standings, self, nil

@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 // askMembersFor is how long a withdrawal waits for the terms of a set that the node has never served, before it does without.
 const askMembersFor = 3 * time.Second
 
+// WithdrawalPatience is how long a withdrawal waits to be saved, unless it is told otherwise. An idle node's next memo comes well within it.
+const WithdrawalPatience = 2 * memoEvery
+
 // Withdrawal is how many patients have withdrawn from one set.
 type Withdrawal struct {
 	Challenge string `json:"challenge"`
@@ -30,7 +34,8 @@ type Withdrawal struct {
 }
 
 // Withdraw leaves some patients out of every later report on any of the hospital's sets, for good. It takes all of them or none.
-// It returns once a running node has no report with them on its way. It needs no member, and tells them nothing. With no ids it only says how the sets stand.
+// That is in force at once, and needs no member. It returns nil only once the node has no report with them on its way, and the withdrawal would outlast
+// the machine. It tells the members nothing. With no ids it only says how the sets stand.
 func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdrawal, error) {
 	r, err := openRegistrar(cfg, nil)
 	if err != nil {
@@ -48,7 +53,7 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	// The lists are read again in this turn.
 	endTurn := sync.OnceFunc(cfg.TakeTurn())
 	defer endTurn()
-	patience := cfg.Patience
+	patience := cmp.Or(cfg.Patience, WithdrawalPatience)
 	cfg, err = settings.ReadConfig(cfg.Path)
 	if err != nil {
 		return nil, err
@@ -69,11 +74,16 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	}
 	unnamed := cfg.NameWithdrawn()
 	endTurn()
-	if err := awaitRecall(ctx, cfg.Data, patience); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := awaitRecall(ctx, cfg.Data); err != nil {
 		return nil, fmt.Errorf("the patients are withdrawn, but the running node may still send reports that it has queued: %w; run this again, or stop the node", err)
 	}
 	if unnamed != nil {
 		return nil, fmt.Errorf("the patients are withdrawn; now %w", unnamed)
+	}
+	if err := awaitSaved(ctx, r.site, cfg, ids); err != nil {
+		return nil, fmt.Errorf("the patients are withdrawn, but that is not yet saved, and a loss of this machine would undo it: %w", err)
 	}
 	return withdrawals, nil
 }
@@ -97,7 +107,7 @@ func (r *registrar) holdings(ctx context.Context, listed []settings.Listing) ([]
 	}
 	readings := make([]*reading, len(all))
 	for i, l := range all {
-		l.Retired = l.Path != "" && r.memory.IsRetired(l, listed)
+		l.Retired = l.Path != "" && r.memory.IsRetired(l.Challenge)
 		next := &reading{st: &standing{Listing: l}, err: errNotListed}
 		next.committed, next.spec, err = r.memory.ServedOn(l.Panel)
 		if err != nil {

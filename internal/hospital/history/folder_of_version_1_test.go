@@ -48,7 +48,7 @@ func TestAFolderOfVersion1ThatServedNothingRetiresNoNewChallenge(t *testing.T) {
 		if !m.checked.Load() { // Check then asks the members for the restore
 			check(m.retireAfterRestore(&wire.Restore{Height: 5}, record, listed))
 		}
-		return m.IsRetired(listed[0], listed)
+		return m.IsRetired(listed[0].Challenge)
 	}
 	if retiresAfterAFork(false) {
 		t.Fatal("a folder of this version retires it too")

@@ -160,7 +160,7 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 		return err
 	}
 	if m.ownsFolder && !original.Is(m.site.Data) {
-		// Otherwise a command beside the node would doubt the folder again, and void a report = true.
+		// Otherwise a command beside the node would doubt the folder again, and retire what was rejoined.
 		if err := m.keepSeen(); err != nil {
 			return err
 		}
@@ -225,7 +225,9 @@ func (m *Memory) retireAfterRestore(restore *wire.Restore, record *wire.Hospital
 		}
 	}
 	for _, name := range doubted {
-		err = errors.Join(err, m.note(nil, forkedFolder, name), m.note([]byte(ownDoubt), retiredFolder, name))
+		if !m.IsRetired(name) {
+			err = errors.Join(err, m.retire(name, ownDoubt))
+		}
 	}
 	return err
 }

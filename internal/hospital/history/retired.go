@@ -18,17 +18,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A ledger that has forked has forgotten some of what was spent on the records of its challenges, and perhaps whole challenges.
-// The operator says so with report = false. That must not lapse if the line is forgotten or lost, so the data folder remembers too.
+// A hospital retires a challenge if its operator writes report = false, or if the ledger may have forgotten what was spent on its records.
+// The data folder remembers that whatever the settings say later, since nothing tells an edit of them from an old copy. Only [Memory.Rejoin] undoes it.
 
 const (
-	servedFolder  = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
-	earlierFolder = "earlier" // names each challenge on which the ledger showed reports when this folder was first used
-	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
-	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
-	undoneFolder  = "undone"  // has, for each retired challenge, the height up to which report = true undoes what the ledger says
-	leftFolder    = "left"    // has, for each retired challenge, the time of the newest settings without report = true, in seconds
-	heededFolder  = "heeded"  // has, for each challenge, the height of each recovery that has retired it
+	servedFolder   = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
+	earlierFolder  = "earlier" // names each challenge on which the ledger showed reports when this folder was first used
+	retiredFolder  = "retired" // names each challenge that was ever retired
+	rejoinedFolder = "undone"  // has, for each of those that was rejoined since, the ledger's height at that time
+	heededFolder   = "heeded"  // has, for each challenge, the height of each recovery that has retired it
+
+	// Programs before version 4 wrote these. A mark in the first, or a time in the second, says that the settings had not rejoined.
+	forkedFolder, leftFolder = "forked", "left"
 )
 
 // leftBehind is in the note of a retired challenge if the operator chose a new history after it was served.
@@ -57,6 +58,16 @@ func (m *Memory) write(content []byte, names ...string) error {
 		return err
 	}
 	return durable.WriteFile(path, content, 0o600)
+}
+
+// remove returns once a loss of power would not bring the file back.
+func remove(path string) error {
+	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 func (m *Memory) servedChallenges() ([]os.DirEntry, error) {
@@ -96,7 +107,7 @@ func (m *Memory) retireAfterFork() error {
 	}
 	served, err := m.servedChallenges()
 	for _, challenge := range slices.Concat(served, earlier) {
-		err = errors.Join(err, m.note(nil, forkedFolder, challenge.Name()), m.write([]byte(leftBehind), retiredFolder, challenge.Name()))
+		err = errors.Join(err, m.retire(challenge.Name(), leftBehind))
 	}
 	if err != nil || (len(served) == 0 && noEarlier != nil) {
 		return err
@@ -162,7 +173,7 @@ func (m *Memory) RetireDoubted(record *wire.Hospital) (retired []string, _ error
 		if duty.DoubtedHeight == 0 || exists(filepath.Join(m.site.Data, heededFolder, challenge, height)) {
 			continue
 		}
-		if err := errors.Join(m.note(nil, forkedFolder, challenge), m.Retire(challenge)); err != nil {
+		if err := m.Retire(challenge); err != nil {
 			return nil, err
 		}
 		if err := m.note(nil, heededFolder, challenge, height); err != nil {
@@ -184,111 +195,72 @@ func (m *Memory) IsOwnDoubt(challenge string) bool {
 	return string(note) == ownDoubt
 }
 
-// IsRetired is [Memory.StaysOut] for a listing among all that the settings have.
-func (m *Memory) IsRetired(l settings.Listing, all []settings.Listing) bool {
-	isRevived := slices.ContainsFunc(all, func(other settings.Listing) bool { return other.Challenge == l.Challenge && other.Revived })
-	return m.StaysOut(l.Challenge, isRevived) || l.Retired || (!l.Revived && exists(filepath.Join(m.site.Data, retiredFolder, l.Challenge)))
+// IsRetired reports whether the folder keeps a challenge retired.
+func (m *Memory) IsRetired(challenge string) bool {
+	wasRetired := exists(filepath.Join(m.site.Data, retiredFolder, challenge)) || exists(filepath.Join(m.site.Data, forkedFolder, challenge))
+	return wasRetired && m.rejoinedAt(challenge) == 0
 }
 
-// StaysOut reports whether the folder keeps a challenge retired, given whether the settings say report = true.
-// It also notes that they have been without that line, so that it counts if it is written now.
-func (m *Memory) StaysOut(challenge string, isRevived bool) bool {
-	forked, isNoted := filepath.Join(m.site.Data, forkedFolder, challenge), exists(filepath.Join(m.site.Data, retiredFolder, challenge))
-	// If either write fails, the challenge stays retired.
-	if !isRevived && isNoted && m.undoesUpTo(challenge) != anyHeight {
-		_ = m.noteUndoesUpTo(challenge, anyHeight)
+// rejoinedAt returns the height at which a challenge was rejoined, or 0 unless that was after its last retirement.
+func (m *Memory) rejoinedAt(challenge string) uint64 {
+	const notYet = math.MaxUint64 // as version 3 wrote it
+	height := m.readNumber(rejoinedFolder, challenge)
+	if height == notYet || exists(filepath.Join(m.site.Data, forkedFolder, challenge)) || m.readNumber(leftFolder, challenge) != 0 {
+		return 0
 	}
-	if !isRevived {
-		_ = os.Remove(forked)
-	}
-	return exists(forked) || (isNoted && (!isRevived || m.readHeight(leftFolder, challenge) == wasRestored))
+	return height
 }
 
-// wasRestored takes the place of that time once older settings have come back. No later edit then counts, until one takes the line out.
-const wasRestored = math.MaxUint64
+// readNumber returns 0 for a file that is missing or damaged.
+func (m *Memory) readNumber(folder, challenge string) uint64 {
+	text, _ := os.ReadFile(filepath.Join(m.site.Data, folder, challenge))
+	number, _ := strconv.ParseUint(string(text), 10, 64)
+	return number
+}
 
-// HeedSettings keeps each report = false, so that it outlasts the line. It also voids a report = true in a file that is older than
-// one which lacked it, as a backup is. The caller has just read the file, so its time is never that of an earlier text.
-func (m *Memory) HeedSettings(path string, listed []settings.Listing) (err error) {
+// Retire keeps a challenge retired until it is rejoined, whatever the settings or the ledger say meanwhile.
+func (m *Memory) Retire(challenge string) error {
+	if m.IsRetired(challenge) && !m.IsOwnDoubt(challenge) {
+		return nil
+	}
+	return m.retire(challenge, "")
+}
+
+// retire takes effect with its last step.
+func (m *Memory) retire(challenge, note string) error {
+	if err := m.write([]byte(note), retiredFolder, challenge); err != nil {
+		return err
+	}
+	return remove(filepath.Join(m.site.Data, rejoinedFolder, challenge))
+}
+
+// HeedSettings keeps each report = false, so that it outlasts the line.
+func (m *Memory) HeedSettings(listed []settings.Listing) (err error) {
 	for _, l := range listed {
 		if l.Retired {
 			err = errors.Join(err, m.Retire(l.Challenge))
-		}
-		if path != "" && exists(filepath.Join(m.site.Data, retiredFolder, l.Challenge)) {
-			err = errors.Join(err, m.heedTime(path, l))
 		}
 	}
 	return err
 }
 
-func (m *Memory) heedTime(path string, l settings.Listing) error {
-	file, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	saved, left := uint64(max(file.ModTime().Unix(), 0)), m.readHeight(leftFolder, l.Challenge)
-	next := saved
-	switch {
-	case l.Revived && saved < left:
-		next = wasRestored
-	case l.Revived:
-		next = 0
-	case left != wasRestored:
-		next = max(saved, left)
-	}
-	if next == left {
+// HeedLeaving retires a challenge that the ledger's memo has as retired, unless it was rejoined after the ledger last heard from the hospital.
+func (m *Memory) HeedLeaving(challenge string, heardHeight uint64) error {
+	defer durable.TakeTurn(m.site.Data)() // so that no command rejoins between the question and the write
+	if rejoined := m.rejoinedAt(challenge); rejoined != 0 && heardHeight <= rejoined {
 		return nil
-	}
-	return m.write(fmt.Append(nil, next), leftFolder, l.Challenge)
-}
-
-// anyHeight stands for a report = true that has yet to be written, or to reach the ledger.
-const anyHeight = math.MaxUint64
-
-// undoesUpTo returns the last height at which a retirement on the ledger is known to be older than the settings' report = true, or 0.
-func (m *Memory) undoesUpTo(challenge string) uint64 { return m.readHeight(undoneFolder, challenge) }
-
-func (m *Memory) readHeight(names ...string) uint64 {
-	text, _ := os.ReadFile(filepath.Join(m.site.Data, filepath.Join(names...)))
-	height, _ := strconv.ParseUint(string(text), 10, 64)
-	return height
-}
-
-func (m *Memory) noteUndoesUpTo(challenge string, height uint64) error {
-	return m.write(fmt.Append(nil, height), undoneFolder, challenge)
-}
-
-// HeedLeaving retires a challenge that the ledger showed as left at a height. It voids a report = true that may be from before, as in a backup.
-func (m *Memory) HeedLeaving(challenge string, height uint64) error {
-	if height > m.undoesUpTo(challenge) {
-		if err := m.note(nil, forkedFolder, challenge); err != nil {
-			return err
-		}
 	}
 	return m.Retire(challenge)
 }
 
-// NoteRejoined spends a report = true, once the ledger shows the challenge as not left at a height.
-func (m *Memory) NoteRejoined(challenge string, height uint64) error {
-	if m.undoesUpTo(challenge) != anyHeight {
-		return nil
+// Rejoin ends a challenge's retirement, and overrules the memo that the ledger had at a height. A copy of the folder overrules no later one.
+func (m *Memory) Rejoin(challenge string, height uint64) error {
+	defer durable.TakeTurn(m.site.Data)()
+	if err := m.write(fmt.Append(nil, height), rejoinedFolder, challenge); err != nil {
+		return err
 	}
-	return m.noteUndoesUpTo(challenge, height)
+	return errors.Join(remove(filepath.Join(m.site.Data, forkedFolder, challenge)), remove(filepath.Join(m.site.Data, leftFolder, challenge)))
 }
-
-// offeredFile has the height as of which a memo that changes what is retired was last offered, by the node or by a command.
-const offeredFile = "memo-offered"
-
-// NoteOffered must return before such a memo leaves.
-func (m *Memory) NoteOffered(height uint64) error {
-	return m.write(fmt.Append(nil, height), offeredFile)
-}
-
-// LastOffered returns that height, or 0.
-func (m *Memory) LastOffered() uint64 { return m.readHeight(offeredFile) }
-
-// Retire keeps a challenge retired at later starts, whatever the settings or the ledger then say.
-func (m *Memory) Retire(challenge string) error { return m.note(nil, retiredFolder, challenge) }
 
 // NoteServed must return before the first report on a panel.
 func (m *Memory) NoteServed(panel string, commitment []byte, spec *wire.ChallengeSpec) error {

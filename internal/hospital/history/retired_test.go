@@ -7,22 +7,33 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The names are written out, since data folders of version 1 hold them.
-func TestStoredMarksKeepAChallengeRetired(t *testing.T) {
-	m := &Memory{site: new(site.Site)}
-	m.site.Data = t.TempDir()
-	if err := os.CopyFS(m.site.Data, fstest.MapFS{"retired/old": {}, "forked/lost": {}}); err != nil {
-		t.Fatal(err)
-	}
-	listed := []settings.Listing{{Challenge: "old"}, {Challenge: "lost", Revived: true}, {Challenge: "new"}}
-	for _, l := range listed {
-		if got := m.IsRetired(l, listed); got != (l.Challenge != "new") {
-			t.Errorf("%s is retired: %t", l.Challenge, got)
+// The names are written out, since data folders of versions 1 to 3 hold them.
+func TestStoredMarksKeepAChallengeRetiredUnlessVersion3HadRejoinedIt(t *testing.T) {
+	m := &Memory{site: &site.Site{Data: t.TempDir()}}
+	text := func(s string) *fstest.MapFile { return &fstest.MapFile{Data: []byte(s)} }
+	lt.Must(0, os.CopyFS(m.site.Data, fstest.MapFS{
+		"retired/old": {}, "forked/lost": {},
+		"retired/waiting": {}, "undone/waiting": text("18446744073709551615"),
+		"retired/again": {}, "undone/again": text("7"), "forked/again": {},
+		"retired/unasked": {}, "undone/unasked": text("7"), "left/unasked": text("1799559990"),
+		"retired/rejoined": {}, "undone/rejoined": text("7"), "left/rejoined": text("0"),
+	}))
+	for _, name := range []string{"old", "lost", "waiting", "again", "unasked", "rejoined", "new"} {
+		if got := m.IsRetired(name); got != (name != "new" && name != "rejoined") {
+			t.Errorf("%s is retired: %t", name, got)
+		}
+		lt.Must(0, m.Rejoin(name, 9))
+		if m.IsRetired(name) {
+			t.Errorf("%s cannot be rejoined", name)
+		}
+		lt.Must(0, m.Retire(name))
+		if !m.IsRetired(name) {
+			t.Errorf("%s cannot be retired again", name)
 		}
 	}
 }
@@ -36,7 +47,7 @@ func TestAForkRetiresWhatWasReportedOnBeforeTheFolderWasUsed(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"scored", "owed", "new"} {
-		if got := m.IsRetired(settings.Listing{Challenge: name}, nil); got != (name != "new") {
+		if got := m.IsRetired(name); got != (name != "new") {
 			t.Errorf("%s is retired: %t", name, got)
 		}
 	}

@@ -93,11 +93,11 @@ type Challenge struct {
 	// for good. Set it if the hospital has records to spare, and has agreed on a budget. See journal/2027-01-04-training.md.
 	Training Training `toml:"training,omitempty"`
 	// Report, if false, lists these records only so that others can be checked against them. The hospital
-	// neither enrols them nor reports on them, and uses none of them in another challenge. Only true undoes that.
+	// neither enrols them nor reports on them, and uses none of them in another challenge. Only "tallyboard hospital rejoin" undoes that: true is as no line.
 	Report *bool `toml:"report,omitempty"`
 
-	liftsApproval    bool // the file says require_approval = false
-	retired, revived bool // Report is false, or true; joined sets them
+	liftsApproval bool // the file says require_approval = false
+	retired       bool // Report is false; joined sets it
 }
 
 // ReadConfig reads and checks a hospital's file.
@@ -209,7 +209,7 @@ func (c *Config) Check() error {
 func (c *Config) Joined() []Challenge {
 	joined := slices.Clone(c.Challenges)
 	for i, own := range joined {
-		joined[i].retired, joined[i].revived, joined[i].Report = own.Report != nil && !*own.Report, own.Report != nil && *own.Report, nil
+		joined[i].retired, joined[i].Report = own.Report != nil && !*own.Report, nil
 		joined[i].Limits = own.under(c.Limits)
 	}
 	return joined

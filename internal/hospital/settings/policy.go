@@ -99,7 +99,6 @@ type Listing struct {
 	NeedsApproval          bool         // it is a test set or a final's, and the settings say that teams need approval
 	LiftsApproval          bool         // it is a test set, and the settings say that no team needs approval
 	Retired                bool         // it is listed only for others to be checked against
-	Revived                bool         // the settings say to report on it, even if it was retired
 	WithoutFinal           bool         // it is a test set, and no records are listed for a final
 }
 
@@ -113,13 +112,13 @@ func Listings(challenges []Challenge) (_ []Listing, err error) {
 				return nil, fmt.Errorf("approved_teams in %s: %w", c.Name, err)
 			}
 			tests = append(tests, Listing{Challenge: c.Name, Panel: form.TestPanel(c.Name), Path: c.Records, Policy: approval, Limits: c.Limits, WithoutFinal: c.FinalRecords == "",
-				NeedsApproval: c.RequireApproval, LiftsApproval: c.liftsApproval, Retired: c.retired, Revived: c.revived})
+				NeedsApproval: c.RequireApproval, LiftsApproval: c.liftsApproval, Retired: c.retired})
 		}
 		if c.FinalRecords != "" {
 			tests = append(tests, Listing{Challenge: c.Name, Panel: form.FinalPanel(c.Name), Path: c.FinalRecords, Limits: c.Limits,
-				NeedsApproval: c.RequireApproval, Retired: c.retired, Revived: c.revived})
+				NeedsApproval: c.RequireApproval, Retired: c.retired})
 		}
-		l := Listing{Challenge: c.Name, Panel: form.TrainingPanel(c.Name), Path: c.Training.Records, Delta: c.Training.Delta, Limits: c.Limits, Retired: c.retired, Revived: c.revived}
+		l := Listing{Challenge: c.Name, Panel: form.TrainingPanel(c.Name), Path: c.Training.Records, Delta: c.Training.Delta, Limits: c.Limits, Retired: c.retired}
 		l.Policy, err = c.Training.Policy()
 		if err != nil {
 			return nil, fmt.Errorf("training in %s: %w", c.Name, err)

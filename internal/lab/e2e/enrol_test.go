@@ -124,8 +124,8 @@ func TestAWithdrawalHoldsWhileTheHospitalIsCutOff(t *testing.T) {
 	line.SetCut(false)
 	c.held(s, "4 of 5 hospitals")
 
-	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(true) })
-	c.succeed("sepsis", "hospital", "enrol", "--config", n.Config())
+	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = nil })
+	c.rejoin(n, "sepsis")
 	c.scoreOver(5, s)
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
@@ -121,18 +120,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 	// The node notes the doubt, and its operator then overrules that.
 	c.restart(c.Hospitals...)
 	for _, n := range c.Hospitals[:2] {
-		c.await(func() error {
-			_, err := os.Stat(filepath.Join(n.Data(), "retired", "sepsis"))
-			if _, still := os.Stat(filepath.Join(n.Data(), "forked", "sepsis")); still == nil || !original.Is(n.Data()) {
-				return errors.New("it has not run without report = true yet")
-			}
-			return err
-		})
-		cfg, err := hospital.ReadConfig(n.Config())
-		ok(t, err)
-		cfg.Challenges[0].Report = new(true)
-		ok(t, cfg.Write(n.Config()))
-		ok(t, c.Enrol(c.ctx, n))
+		c.rejoin(n, "sepsis")
 	}
 	c.scoreOver(5, c.submitAs(0, k.linear(1)))
 	c.Hospitals[2].Stop()

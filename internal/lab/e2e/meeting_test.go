@@ -46,7 +46,7 @@ func TestAStudysShortlistedFinalOutlastsWithdrawalsAndChangesOfSize(t *testing.T
 	blind.file = public.file
 	withdraw := func(k *task, h int) {
 		id := k.sets[h].IDs[3]
-		c.succeed("sepsis", "hospital", "withdraw", id, "--config", c.Hospitals[h].Config())
+		c.withdraw(c.Hospitals[h], id)
 		k.forget(h, id)
 	}
 	withdraw(public, 1)

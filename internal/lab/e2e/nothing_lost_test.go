@@ -133,5 +133,6 @@ func TestATeamIsToldWhichHospitalsHaveRetiredItsChallenge(t *testing.T) {
 		})
 	}
 	report(true)
+	c.rejoin(c.Hospitals[1], "sepsis")
 	awaitHeld("this challenge is retired at hospital-1, until")
 }

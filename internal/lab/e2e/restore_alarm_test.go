@@ -87,7 +87,7 @@ func TestWhatAHospitalRetiresAfterARestoreThatLostNothing(t *testing.T) {
 	c.list(2, later)
 	expect("with its folder, in a later challenge", 1, "sepsis/test later/test")
 	lose(1)
-	if err := expect("with no folder, in a later challenge that it had joined", 1, "later/test"); err == nil || !strings.Contains(err.Error(), "report = true") {
+	if err := expect("with no folder, in a later challenge that it had joined", 1, "later/test"); err == nil || !strings.Contains(err.Error(), "hospital rejoin") {
 		t.Errorf("of the challenge that it retired, it says %v", err)
 	}
 	lose(2)

@@ -89,7 +89,11 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	wantSeats("having only been told of the fork", follow(0, false, entry(0, "sepsis", old, nil)), "were retired")
 	wantSeats("with report = true from before", follow(1, true, entry(1, "sepsis", old, yes)), "were retired")
 	wantSeats("with that line taken out", list(1, entry(1, "sepsis", old, nil)), "were retired")
-	wantSeats("with that line written anew", list(1, entry(1, "sepsis", old, yes)), "", "sepsis")
+	wantSeats("with that line written anew", list(1, entry(1, "sepsis", old, yes)), "were retired")
+	ok(t, c.Hospitals[1].Start())
+	c.rejoin(c.Hospitals[1], "sepsis")
+	c.Hospitals[1].Stop()
+	wantSeats("having rejoined", list(1, entry(1, "sepsis", old, nil)), "", "sepsis")
 	wantSeats("with the lost records for the next challenge",
 		follow(2, true, entry(2, "sepsis", old, no), entry(2, "lost", lost, no), entry(2, "next", lost, nil)), "shares records")
 	wantSeats("with those, and the lost challenge left out", follow(3, true, entry(3, "sepsis", old, no), entry(3, "next", lost, nil)), "cannot check")

@@ -10,8 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -33,6 +34,29 @@ func (k *task) forget(hospital int, id string) {
 	set.Features, set.Labels, set.IDs = slices.Delete(set.Features, i*features, (i+1)*features), slices.Delete(set.Labels, i, i+1), slices.Delete(set.IDs, i, i+1)
 }
 
+// notYetSaved is what a withdrawal says once it is in force, until the node's next memo.
+const notYetSaved = "the patients are withdrawn, but that is not yet saved"
+
+// withdraw returns once a withdrawal is in force, and reports whether it is saved too.
+func (c *cluster) withdraw(n *local.Node, ids ...string) (isSaved bool) {
+	c.t.Helper()
+	for {
+		out, code := c.run(append([]string{"hospital", "withdraw", "--config", n.Config(), "--timeout", "2s"}, ids...)...)
+		if code == 0 || strings.Contains(out, notYetSaved) {
+			return code == 0
+		}
+		if !strings.Contains(out, "the running node may still send") {
+			c.t.Fatal(out)
+		}
+	}
+}
+
+// awaitSaved withdraws some patients, and waits for the command to succeed.
+func (c *cluster) awaitSaved(n *local.Node, ids ...string) {
+	c.t.Helper()
+	c.succeed("CHALLENGE", append([]string{"hospital", "withdraw", "--config", n.Config()}, ids...)...)
+}
+
 func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 	t.Parallel()
 	for name, k := range map[string]*task{"proved": newTask("sepsis", 6).withDefaults(), "sandboxed": newTask("sepsis", 6).withNoise(3, 20)} {
@@ -51,12 +75,7 @@ func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 			c.fail("its terms and its size allow 3", withdraw("700", "701", "702", "703")...)
 			c.fail("its terms and its size allow 1", "hospital", "withdraw", "--config", c.Hospitals[1].Config(), "sepsis-1-0", "sepsis-1-1")
 			c.scoreOver(6, c.submit(k.linear(1)))
-			c.atRest() // the memo that goes with a report can come after its score, and after a rest
-			c.atRest()
-			c.changesNothing(func() {
-				c.succeed("sepsis", withdraw("0700", "sepsis-0-5")...)
-				time.Sleep(watchFor)
-			})
+			c.withdraw(n, "0700", "sepsis-0-5")
 			k.forget(0, "700")
 			k.forget(0, "sepsis-0-5")
 			after := c.submit(k.linear(2))
@@ -72,7 +91,7 @@ func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 			c.scoreOver(6, c.submit(k.linear(3)))
 			n.Kill()
 			ok(t, os.RemoveAll(n.Data()))
-			c.succeed("sepsis", withdraw("701")...)
+			c.fail("the node is not running", withdraw("701")...)
 			k.forget(0, "701")
 			c.restart(n)
 			c.scoreOver(6, c.submit(k.linear(4)))
@@ -86,10 +105,12 @@ func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 			c.scoreOver(6, waiting)
 
 			// K2: nor does a restore of the whole machine.
+			c.awaitSaved(n, "701")
 			n.Kill()
 			ok(t, errors.Join(os.RemoveAll(n.Data()), os.Remove(list), os.WriteFile(n.Config(), oldSettings, 0o600), n.Start()))
 			c.awaitLog(n, "3 patients had withdrawn from this hospital")
-			c.succeed("sepsis", withdraw("701", "sepsis-0-5", "700")...)
+			c.fail("its list lacks some of them", withdraw("701")...)
+			c.awaitSaved(n, "sepsis-0-5", "700")
 			c.scoreOver(6, c.submit(k.linear(6)))
 			c.expect("keep to the privacy budget", "audit")
 		})
@@ -101,7 +122,7 @@ func TestAWithdrawnPatientIsEnrolledInNoNewChallenge(t *testing.T) {
 	c := start(t, setup{tasks: []*task{k, exact}})
 	n := c.Hospitals[0]
 	c.fail("stroke/test: its terms let no patient withdraw", "hospital", "withdraw", "--config", n.Config(), "700", "stroke-0-1")
-	c.succeed("sepsis", "hospital", "withdraw", "--config", n.Config(), "700")
+	c.withdraw(n, "700")
 
 	later := newTask("later", 1).withDefaults()
 	later.sets[0].IDs[7] = "gone"
@@ -124,7 +145,7 @@ func TestPatientsWithdrawWhileScoresAreUnderWayAndNodesDie(t *testing.T) {
 		id := fmt.Sprint(700 + round)
 		underWay := c.submitAll(k.linears(20*round, 12)...)
 		victim.Kill()
-		c.succeed("sepsis", "hospital", "withdraw", id, "--config", n.Config())
+		c.withdraw(n, id)
 		later := c.submitAll(k.linears(20*round+12, 3)...)
 		c.restart(victim)
 		withPatient := func(s submission) bool {
@@ -150,7 +171,7 @@ func TestAWorkerLeavesOutAPatientWhoHasWithdrawn(t *testing.T) {
 			n := c.Hospitals[0]
 			w := c.addWorker(n, "annex", 2, 1)
 			c.scoreUntilItHelps(w, next)
-			c.succeed("sepsis", "hospital", "withdraw", "700", "--config", n.Config())
+			c.withdraw(n, "700")
 			k.forget(0, "700")
 			c.scoreOver(5, c.submit(next()))
 			c.scoreUntilItHelps(w, next)
@@ -167,9 +188,9 @@ func TestAWithdrawalSucceedsOnlyOnceARunningNodeHasHeededIt(t *testing.T) {
 	n.Pause()
 	c.fail("the patients are withdrawn, but the running node", append(withdraw, "700", "--timeout", "10s")...)
 	n.Resume()
-	c.succeed("sepsis", append(withdraw, "700")...)
+	c.withdraw(n, "700")
 	n.Kill()
-	c.succeed("sepsis", append(withdraw, "701")...)
+	c.fail(notYetSaved, append(withdraw, "701")...)
 	c.restart(n)
 	k.forget(0, "700")
 	k.forget(0, "701")
@@ -177,20 +198,30 @@ func TestAWithdrawalSucceedsOnlyOnceARunningNodeHasHeededIt(t *testing.T) {
 }
 
 // F140, F320.
-func TestAWithdrawalOutlastsTheMachineOnceAScoreOrAStartHasFollowedIt(t *testing.T) {
+func TestAWithdrawalThatHasSucceededOutlastsTheMachine(t *testing.T) {
 	k := newTask("sepsis", 5).withNoise(3, 20).withWithdrawals()
 	c := start(t, setup{tasks: []*task{k}})
 	n := c.Hospitals[0]
 	restore := c.backUpSettings(n)
-	for i := range 8 {
-		c.scoreOver(5, c.submit(k.linear(i)))
-	}
-	c.succeed("sepsis", "hospital", "withdraw", "--config", n.Config(), "700")
-	k.forget(0, "700")
-	c.scoreOver(5, c.submit(k.linear(8)))
+	c.scoreOver(5, c.submit(k.linear(0)))
+	c.awaitSaved(n, "700")
 	restore()
 	c.awaitLog(n, "1 patients had withdrawn from this hospital")
 	c.withdrawWhileRetired(n, restore)
+}
+
+func TestAWithdrawalAtAnIdleHospitalChangesNothingOnTheLedgerBeforeTheBeat(t *testing.T) {
+	k := newTask("sepsis", 5).withNoise(3, 20).withWithdrawals()
+	c := start(t, setup{tasks: []*task{k}})
+	n := c.Hospitals[0]
+	time.Sleep(8 * time.Second) // for the memos of its start
+	c.awaitSaved(n, "700")      // after which the next is half a minute away, at least
+	before, _ := c.presence(k, 0)
+	isSaved := c.withdraw(n, "701")
+	time.Sleep(watchFor)
+	if after, _ := c.presence(k, 0); isSaved || !proto.Equal(before, after) {
+		t.Errorf("the withdrawal is saved: %t, and the ledger has last heard from its hospital at %d, and not %d", isSaved, after.HeardHeight, before.HeardHeight)
+	}
 }
 
 // F432.
@@ -212,26 +243,20 @@ func (c *cluster) backUpSettings(n *local.Node) (restore func()) {
 }
 
 func (c *cluster) withdrawWhileRetired(n *local.Node, restore func()) {
-	t := c.t
-	memo := func() string {
-		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: n.Name}})
-		ok(t, err)
-		record, err := view.Hospital(n.Name)
-		ok(t, err)
-		return string(record.Memo)
-	}
 	n.Stop()
 	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(false) })
 	c.succeed("", "hospital", "enrol", "--config", n.Config())
-	c.succeed("", "hospital", "withdraw", "--config", n.Config(), "700", "701")
-	before := memo()
-	ok(t, n.Start())
-	for memo() == before {
-		wait.For(c.ctx, 100*time.Millisecond)
-	}
+	c.withdraw(n, "700", "701")
+	ok(c.t, n.Start())
+	c.await(func() error {
+		if !c.withdraw(n, "700", "701") {
+			return errors.New("the memo of the node's start has yet to save it")
+		}
+		return nil
+	})
 	restore()
 	c.fail("these records were retired", "hospital", "enrol", "--config", n.Config())
-	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(true) })
+	c.rejoin(n, "sepsis")
 	c.fail("2 patients had withdrawn from this hospital", "hospital", "enrol", "--config", n.Config())
 }
 

@@ -192,7 +192,7 @@ func TestAWorkerProvesALargeSetWithoutThePatientsWhoHaveWithdrawn(t *testing.T) 
 	}
 	w := c.addWorker(n, "worker", 4, 1)
 	c.scoreUntilItHelps(w, next)
-	c.succeed("sepsis", "hospital", "withdraw", "700", "--config", n.Config())
+	c.withdraw(n, "700")
 	k.forget(0, "700")
 	c.succeed("whose patients had withdrawn", "hospital", "audit", fmt.Sprint(c.scoreUntilItHelps(w, next).tally), "--config", n.Config())
 	if sent := c.countInLogs("a worker has a test set", []*local.Node{n}); sent != 1 {

@@ -18,7 +18,7 @@ type Withdrawal struct {
 	workload.Withdrawal
 	Index int       `json:"index"`
 	Asked time.Time `json:"asked"`
-	// Confirmed is zero if the clock stopped before the command had succeeded.
+	// Confirmed is zero if the clock stopped before the command had said that the withdrawal was in force, whether or not it was saved yet.
 	Confirmed time.Time `json:"confirmed,omitzero"`
 }
 
@@ -36,9 +36,9 @@ func (p *player) withdraw(running context.Context, start time.Time, index int) e
 	played := Withdrawal{Withdrawal: planned, Index: index, Asked: time.Now()}
 	for played.Confirmed.IsZero() && running.Err() == nil {
 		n.disk.RLock()
-		said, err := exec.Command(p.Binary, "hospital", "withdraw", id, "--config", n.Config(), "--timeout", "20s").CombinedOutput()
+		said, err := exec.Command(p.Binary, "hospital", "withdraw", id, "--config", n.Config(), "--timeout", "3s").CombinedOutput()
 		n.disk.RUnlock()
-		if err == nil {
+		if err == nil || strings.Contains(string(said), "that is not yet saved") {
 			played.Confirmed = time.Now()
 			p.Say("%4.0f s: a patient of %s has withdrawn", time.Since(start).Seconds(), n.Name)
 		} else if !strings.Contains(string(said), "the patients are withdrawn, but") {

@@ -67,12 +67,41 @@ type reply struct {
 	Relayed        bool // other replies follow, and the last has the rest
 	Claimed        int  // values, in the first that is relayed
 
-	Bad      BadCells
+	Failure *failure
+}
+
+// A failure is a child's error, with all its words, and with those of its causes that callers act on.
+type failure struct {
+	Text     string
+	Bad      *BadCells
 	Absent   *NoColumn
 	TooLarge bool
-	Error    string
-	Row      int // if the error is a RowError
-	Column   string
+}
+
+func failureOf(err error) *failure {
+	f := &failure{Text: err.Error(), TooLarge: errors.Is(err, errTooLarge)}
+	f.Absent, _ = errors.AsType[*NoColumn](err)
+	f.Bad, _ = errors.AsType[*BadCells](err)
+	if row, ok := errors.AsType[*RowError](err); ok && f.Bad == nil {
+		f.Bad = new(BadCells)
+		f.Bad.Add(row)
+	}
+	return f
+}
+
+func (f *failure) Error() string { return f.Text }
+
+func (f *failure) Unwrap() (causes []error) {
+	if f.Bad != nil {
+		causes = append(causes, f.Bad)
+	}
+	if f.Absent != nil {
+		causes = append(causes, f.Absent)
+	}
+	if f.TooLarge {
+		causes = append(causes, errTooLarge)
+	}
+	return causes
 }
 
 // replyOf returns all that a child has read but the features.
@@ -159,16 +188,8 @@ func receive(from *bufio.Reader, b *builder) error {
 		switch err := replies.Decode(&r); {
 		case err != nil:
 			return ErrReaderEnded
-		case r.Bad.Count > 0:
-			return &r.Bad
-		case r.TooLarge:
-			return errTooLarge
-		case r.Absent != nil:
-			return r.Absent
-		case r.Row > 0:
-			return &RowError{Row: r.Row, Column: r.Column, Err: errors.New(r.Error)}
-		case r.Error != "":
-			return errors.New(r.Error)
+		case r.Failure != nil:
+			return r.Failure
 		}
 		if first && (r.Relayed || r.Features > 0) {
 			b.expect(int64(max(r.Claimed, r.Features)/max(width, 1)), b.room)
@@ -244,15 +265,7 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 	if err == nil {
 		return errors.Join(parent.sendSet(b.set), out.Flush())
 	}
-	r := reply{TooLarge: errors.Is(err, errTooLarge)}
-	if bad, ok := errors.AsType[*BadCells](err); ok {
-		r.Bad = *bad
-	} else if row, ok := errors.AsType[*RowError](err); ok {
-		r.Row, r.Column, err = row.Row, row.Column, row.Err
-	}
-	r.Error = err.Error()
-	r.Absent, _ = errors.AsType[*NoColumn](err)
-	parent.send(r, nil)
+	parent.send(reply{Failure: failureOf(err)}, nil)
 	return errors.Join(parent.err, out.Flush())
 }
 

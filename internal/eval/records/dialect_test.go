@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
@@ -76,19 +77,26 @@ func TestAnAmbiguousFileIsRefusedWithItsCause(t *testing.T) {
 		replaced("\n1", "\n1,1"):             "row.names = FALSE",
 		replaced("heart rate", "heart.rate"): `if that is the column "heart.rate", rename it`,
 		replaced("died", "died,note", "yes", `yes,"`, "no", `no,"`): "row 1 (line 2): a cell begins with a quotation mark",
-		"PK\x03\x04":                                            "workbook",
-		"Export of May\n\n" + wardTable:                         "no title",
-		replaced(",", "|"):                                      "separated by",
-		replaced("-1200.25", `"1,200.25"`):                      "thousands separator",
-		replaced("0.5", `"0,5"`):                                "decimal point",
-		replaced("0.5", "0,5"):                                  "it has 5, and the header has 4",
-		replaced(",", ";", "0.5", "0,5", "-1200.25", "1.200"):   "both points and commas",
-		replaced(",", ";", "0.5", "950", "-1200.25", "1.200"):   `row 2 (line 3), column "heart rate": the mark in this number may be`,
-		replaced(",", "\t", "0.5", "950", "-1200.25", "12,000"): "the mark in this number may be",
-		replaced("id", "Died", "died", "DIED"):                  "two columns",
+		replaced("yes", "maybe", "no", "no,"):                       "it has 5, and the header has 4",
+		"PK\x03\x04":                                                "workbook",
+		"Export of May\n\n" + wardTable:                             "no title",
+		replaced(",", "|"):                                          "separated by",
+		replaced("-1200.25", `"1,200.25"`):                          "thousands separator",
+		replaced("0.5", `"0,5"`):                                    "decimal point",
+		replaced("0.5", "0,5"):                                      "it has 5, and the header has 4",
+		replaced(",", ";", "0.5", "0,5", "-1200.25", "1.200"):       "both points and commas",
+		replaced(",", ";", "0.5", "950", "-1200.25", "1.200"):       `row 2 (line 3), column "heart rate": the mark in this number may be`,
+		replaced(",", "\t", "0.5", "950", "-1200.25", "12,000"):     "the mark in this number may be",
+		replaced("id", "Died", "died", "DIED"):                      "two columns",
 	} {
-		if _, err := Load(csvFile(t, text), wardSchema); !strings.Contains(fmt.Sprint(err), want) {
+		path, ofSample := csvFile(t, text), wardSchema
+		_, err := Load(path, wardSchema)
+		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+		ofSample.SampleTime = new(time.Duration) // which another process reads
+		if _, inChild := Load(path, ofSample); fmt.Sprint(inChild) != fmt.Sprint(err) {
+			t.Errorf("%q: a sample got %v, and a set %v", text, inChild, err)
 		}
 	}
 }
@@ -97,6 +105,35 @@ func TestANoteMayHaveLinesAndSeparators(t *testing.T) {
 	text := replaced("died", "died,note", "yes", "yes,\"pale, weak\nfebrile, thin\"", "no", "no,\"\n\"")
 	if set := mustLoad(t, tempFile(t, "unicode.txt", []byte(text)), wardSchema); !slices.Equal(set.Labels, []int{1, 0}) {
 		t.Errorf("got %+v", set)
+	}
+}
+
+func TestANameThatIsSavedAsANumberIsThatName(t *testing.T) {
+	const refused = -1
+	for _, c := range []struct {
+		cell  string
+		names []string
+		want  int
+	}{
+		{"4e+06", []string{"4329847", "4000000"}, 1},
+		{"4E+06", []string{"4329847", "4000000"}, 1},
+		{"4E6", []string{"4329847", "4000000"}, 1},
+		{"-1e+05", []string{"100000", "-100000"}, 1},
+		{"1e+05", []string{"other", "100000"}, 1},
+		{"3,6e+07", []string{"other", "36000000"}, 1},
+		{"5e-04", []string{"0.5", "0.0005"}, 1},
+		{"1e+05", []string{"100000", "1e+05"}, 1},
+		{"4e+11", []string{"400000000001", "400000000000"}, 1},
+		{"4E+11", []string{"400000000001", "400000000000"}, refused},
+		{"1E5", []string{"1E4", "A7", "100000"}, refused},
+		{"1e+05", []string{"0100000", "7"}, refused},
+		{"TRUE", []string{"0", "1"}, refused},
+	} {
+		schema := Schema{Features: []string{"x"}, Targets: target.Classification("y", c.names...), Columns: map[string]Column{"x": {Categories: c.names}}}
+		set, err := Load(csvFile(t, "x;y\n"+c.cell+";"+c.cell), schema)
+		if (err != nil) != (c.want == refused) || (err == nil && (set.Labels[0] != c.want || set.Features[0] != float32(c.want))) {
+			t.Errorf("%+v: got %+v, %v", c, set, err)
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package records
 import (
 	"errors"
 	"fmt"
+	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,17 +37,27 @@ func fold(name string) string {
 // spellings are the names of some columns, classes, subgroups or categories, each with its index. An index is never taken
 // for a name, since each hospital numbers them in its own way: one's 0 may be another's 1.
 type spellings struct {
-	exact  map[string]int
-	folded map[string]int // ambiguous, where two names fold alike
-	whole  bool           // each name is a whole number or a truth value, so that no decimal of a cell can be part of a code
+	exact   map[string]int
+	folded  map[string]int   // ambiguous, where two names fold alike
+	rounded map[float64]bool // what a spreadsheet saves of each name that is a number too long for it
+	whole   bool             // each name is a whole number or a truth value, so that no decimal of a cell can be part of a code
 }
 
 const ambiguous = -1
 
+// Excel saves a number of twelve digits or more with six of them, as in 1.23457E+11.
+const leastShortened, spreadsheetDigits = 1e11, 6
+
+// scientific matches a number as R, Python and spreadsheets write a round or a tiny one. No code has a sign within it.
+var scientific = regexp.MustCompile(`^-?\d(\.\d+)?[eE][-+]\d+$`)
+
 func spellingsOf(names []string) *spellings {
-	s := &spellings{map[string]int{}, map[string]int{}, true}
+	s := &spellings{map[string]int{}, map[string]int{}, map[float64]bool{}, true}
 	for i, name := range names {
-		_, isNumber := numberIn(name)
+		x, isNumber := numberIn(name)
+		if short, _ := numberIn(strconv.FormatFloat(x, 'e', spreadsheetDigits-1, 64)); math.Abs(x) >= leastShortened && short != x {
+			s.rounded[short] = true
+		}
 		s.whole = s.whole && isNumber && !strings.Contains(name, ".") && (name == "0" || !strings.HasPrefix(name, "0"))
 		if _, repeated := s.exact[name]; repeated {
 			continue
@@ -79,13 +91,23 @@ func (s *spellings) findExact(text string) (index int, ok bool) {
 
 func (s *spellings) findFolded(text string) (index int, ok bool) {
 	index, ok = s.folded[fold(text)]
-	if number := strings.Replace(text, ",", ".", 1); !ok && s.whole && strings.Contains(number, ".") && !grouped.MatchString(number) {
-		// NumPy saves 1 as 1.000000000000000000e+00, and a spreadsheet may as 1,00.
-		if x, isNumber := numberIn(number); isNumber {
-			index, ok = s.exact[strconv.FormatFloat(x, 'f', -1, 64)]
-		}
+	if !ok {
+		return s.findNumber(strings.Replace(text, ",", ".", 1))
 	}
-	return index, ok && index != ambiguous
+	return index, index != ambiguous
+}
+
+// findNumber returns the name that a program has saved as a number: NumPy 1 as 1.000000000000000000e+00, R 100000 as 1e+05, or a spreadsheet 1 as 1,00.
+func (s *spellings) findNumber(text string) (index int, ok bool) {
+	if !strings.ContainsAny(text, ".eE") {
+		return 0, false
+	}
+	x, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(s.whole || scientific.MatchString(text)) || grouped.MatchString(text) || (s.rounded[x] && strings.Contains(text, "E")) {
+		return 0, false
+	}
+	index, ok = s.exact[strconv.FormatFloat(x, 'f', -1, 64)]
+	return index, ok
 }
 
 // respell returns a header in which the columns that resemble one of the names have that name.

@@ -17,6 +17,7 @@ from rehearsal import rehearsal
 
 SITES = [6000, 4000, 3000, 2000, 1500, 1200, 1000, 700, 400, 200]
 # For each measurement: its usual value, its spread, how far illness moves it, and the share of hours that have it.
+CHANNELS = {"vitals": ["pulse", "mean pressure", "breaths", "temperature", "lactate"]}  # as the arrays here have them
 USUAL, SPREAD = np.array([85, 80, 18, 37, 1.5]), np.array([15, 12, 4, 0.6, 0.8])
 SHIFT, TAKEN = np.array([0.5, -0.5, 0.4, 0.2, 0.8]), np.array([0.95, 0.9, 0.85, 0.3, 0.08])
 
@@ -94,11 +95,11 @@ def compare(exact: tallyboard.Score, died: np.ndarray, risk: np.ndarray) -> None
 def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         folder, terms = Path(name), Path(__file__).with_name("challenge.toml")
-        patients.convert(stays(0, 2000), folder / "sample", ["vitals"])
+        patients.convert(stays(0, 2000), folder / "sample", ["vitals"], challenge=terms, channels=CHANNELS)
         shutil.make_archive(str(folder / "sample"), "zip", folder / "sample")
         tables = [stays(site, size) for site, size in enumerate(SITES, 1)]
         for site, table in enumerate(tables, 1):
-            patients.convert(table, folder / f"records/site{site}", ["vitals"])
+            patients.convert(table, folder / f"records/site{site}", ["vitals"], challenge=terms, channels=CHANNELS)
 
         with rehearsal(folder, terms) as team:
             network = train(team.sample("stays"))

@@ -1,6 +1,6 @@
 # F466: a mask that is a bare array is taken to lie as its input does
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent test of the converter. It is what [U1](U1-masks-left-unturned.md) left.
 
@@ -11,11 +11,10 @@ An array with its slices first, beside a NIfTI cube that has them last, is enrol
 An array has no geometry.
 
 ## Fix
-None is known. A node refuses a wrong order of sides that differ in length, but a flip, or a turn of equal sides, gives an array that would be right for another lesion.
-To refuse every array would break the documented way for a hospital to state an alignment that its files do not, and every mask that was drawn in Python.
+An array beside an input that is a file is refused, until the operator says with `aligned=` that it has that file's indices.
 
 ## Cost
-None.
+One more word for a hospital that draws its masks in Python.
 
 ## Tests
-`test_a_bare_array_in_another_librarys_order_is_turned_or_refused` is marked as expected to fail.
+`test_a_bare_array_lies_on_a_file_only_if_that_is_stated`.

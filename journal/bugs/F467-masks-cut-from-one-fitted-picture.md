@@ -1,6 +1,6 @@
 # F467: masks that were cut from one picture with a fitted palette are read by its indices
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent attempt to break the fix of [F280](F280-a-fitted-palette-scrambles-a-mask.md).
 
@@ -11,10 +11,10 @@ A picture in black, red and green is given a fitted palette, which numbers green
 A colour that no pixel has is taken as the sign of a chosen palette, and cropping leaves such colours.
 
 ## Fix
-None is known. The crop is the very file that someone who chose green for label 1 would save, and a challenge gives its labels no colours. To refuse both would refuse every mask with a palette, which the reference describes.
+No file can show whether its palette was chosen, so nothing tries to tell. A node refuses a palette in a new set, and the converter takes one only with `palettes=`. An enrolled set is read as its commitment says.
 
 ## Cost
-None.
+Masks with a palette must go through the converter.
 
 ## Tests
-`test_masks_that_were_cut_from_one_fitted_picture_keep_their_labels_or_are_refused` is marked as expected to fail.
+`test_no_palette_is_read_until_its_meaning_is_stated`, `recordset.TestMasksWithAPaletteAreReadOnlyAsTheyWereEnrolled`.

@@ -1,6 +1,6 @@
 # F581: the converter takes rows that are item ids for steps
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent attempt to break the fix of F424.
 
@@ -11,15 +11,10 @@ Two patients' tables had the same channels as numbered rows, in different orders
 Rows that have been sorted by time keep their old numbers, in any order, and look the same.
 
 ## Fix
-In part. Numbers are held to their places, as names are, if their index is named `itemid`, `channel`, `lead`, `concept_id` or the like, as it is after a pivot.
-Under any other name, or none, the same numbers in another order are refused if all are 1,000 or more and they are not a run. Old row numbers are not shared by two patients like that.
-
-## What is left
-Small ids, or ids that differ between patients, in an index with no such name. To refuse those would refuse sorted tables, which are usual and right.
-To take every named index for channels unless its name is that of a time would refuse `row_id`, `visit`, and times in other languages.
+The guesses are gone. The converter picks a table's columns by the names that the challenge or the operator gives, ignores its index, and refuses every other labelled form.
 
 ## Cost
-Events that are indexed by their item, and in which no patient has an item twice, must be given as arrays.
+A program that gives the converter tables or WFDB records must give `challenge=` or `channels=`. Series and other labelled forms must become tables or arrays.
 
 ## Tests
-`test_a_series_keeps_its_channels_in_order` was seen to fail without the fix. `test_small_ids_in_an_index_with_no_name_keep_their_order` is marked.
+`test_every_other_labelled_form_is_refused`, `test_columns_are_picked_by_name_whatever_the_index`.

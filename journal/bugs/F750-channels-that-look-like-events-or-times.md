@@ -1,6 +1,6 @@
 # F750: the converter takes some channels for events or times
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the tests of the fix of [F743](F743-channels-beside-a-patients-own-times.md), and an independent test of it.
 
@@ -21,11 +21,10 @@ The levels that hold names are chosen once for all the patients, and only text c
 Rows that repeat a name look like steps. A list is checked as one table only if its tables have one column each, named by text or a large id.
 
 ## Fix
-None. To refuse rows that are not a grid would refuse lists of events, and to refuse a run would refuse series that start at different times. Both are usual and right.
-The second and third cases could be told apart, by choosing levels for each patient and by the rule for ids of [F581](F581-rows-that-are-item-ids.md). That has not been tried.
+The guesses are gone. The converter picks a table's columns by the names that the challenge or the operator gives, ignores its index, and refuses every other labelled form.
 
 ## Cost
-None.
+A program that gives the converter tables or WFDB records must give `challenge=` or `channels=`. Series and other labelled forms must become tables or arrays.
 
 ## Tests
-`test_channels_that_look_like_events_or_times_keep_their_places` is marked.
+`test_every_other_labelled_form_is_refused`, `test_numbers_are_names_too`.

@@ -18,4 +18,4 @@ Version 2 took each of these.
 They were found too late to test a fix. The bugs that those checks stop gave wrong scores, so the checks stay. For the first, taking the unit from the layout passed the channels' tests in a trial.
 
 ## Tests
-Four tests of `test_checks_of_names.py` are marked.
+F802's test is marked. The other three went with the guesses at channels, and `test_channels.py` has their cases. Records that each hold another lead must be given as arrays.

@@ -1,6 +1,6 @@
 # F803: leads that only a record's later segments name are not compared
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent attempt to break the fix of F771.
 
@@ -10,8 +10,11 @@ A WFDB record with a fixed layout, whose first segment names no signals, is conv
 ## Cause
 The check takes the names from the joined record, which has the first segment's.
 
-## Why it is open
-It was found too late to test a fix. One is in sight: `_formats` can take each missing name from a later segment. That passed the channels' tests in a trial.
+## Fix
+A signal takes its name from any segment that has one, and is then picked by it.
+
+## Cost
+None.
 
 ## Tests
-`test_names_that_only_later_segments_have_are_compared` is marked.
+`test_names_that_only_later_segments_have_count`.

@@ -1,7 +1,6 @@
 """A mask lands on its input's voxels or is refused, and a header's rounding moves no spacing."""
 
 import itertools
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -39,9 +38,9 @@ def nifti(path: str, values: Any, affine: Any = LPS) -> None:
     nibabel.save(nibabel.Nifti1Image(values, affine), path)
 
 
-def outlined(scan: Any, mask: Any) -> tuple[Any, Any, str]:
+def outlined(scan: Any, mask: Any, **stated: Any) -> tuple[Any, Any, str]:
     out = Path(f"out{len(list(Path().glob('out*')))}")
-    patients.convert(pd.DataFrame([{"scan": scan, "mask": mask}]), out, ["scan"], {"mask": "scan"})
+    patients.convert(pd.DataFrame([{"scan": scan, "mask": mask}]), out, ["scan"], {"mask": "scan"}, **stated)
     row = pd.read_csv(out / "labels.csv", keep_default_na=False).iloc[0]
     return row["scan"] and np.load(out / row["scan"]), np.load(out / row["mask"]), row.get("mask_spacing", "")
 
@@ -119,9 +118,11 @@ def test_rounded_positions_move_no_spacing(gap: float, decimals: int) -> None:
     assert patients.read("scan.nii").spacing == (1.2, 0.8, gap)
 
 
-@pytest.mark.xfail(reason="F466")
 @pytest.mark.usefixtures("files")
-def test_a_bare_array_in_another_librarys_order_is_turned_or_refused() -> None:
-    with suppress(tallyboard.SetupError):
-        scan, mask, _ = outlined("t1.nii", "bare.npy")  # slices first, as SimpleITK has them
+def test_a_bare_array_lies_on_a_file_only_if_that_is_stated() -> None:
+    """F466. This one has its slices first, as SimpleITK has them."""
+    for scan, mask in [("t1.nii", "bare.npy"), ("frames.dcm", LESION), (PICTURES, [*LESION[:3], "3.png"])]:
+        with pytest.raises(tallyboard.SetupError, match=r'say so with aligned=\["mask"\]'):
+            outlined(scan, mask)
+    for scan, mask, _ in outlined("t1.nii", LESION.T, aligned=["mask"]), outlined("bare.npy", LESION):
         assert np.array_equal(scan, mask)

@@ -22,10 +22,11 @@ from tallyboard import patients
 SERIES = Path(pydicom.__file__).parent / "data/test_files/dicomdirtests/98892001/CT5N"
 
 
-def converted(folder: Path, cells: dict[str, Any], masks: dict[str, str] | None = None) -> dict[str, Any]:
-    patients.convert(
-        pd.DataFrame([cells]), folder / "out", [name for name in cells if name not in (masks or {})], masks
-    )
+def converted(
+    folder: Path, cells: dict[str, Any], masks: dict[str, str] | None = None, **channels: Any
+) -> dict[str, Any]:
+    inputs = [name for name in cells if name not in (masks or {})]
+    patients.convert(pd.DataFrame([cells]), folder / "out", inputs, masks, channels=channels)
     row: Any = pd.read_csv(folder / "out/labels.csv", dtype=str, keep_default_na=False).iloc[0]
     return {name: np.load(folder / "out" / cell) if cell.endswith(".npy") else cell for name, cell in row.items()}
 
@@ -49,7 +50,12 @@ def test_each_format_has_its_librarys_values(tmp_path: Path) -> None:
         "words": [5, 9],
     }
     stay = pd.DataFrame({"pulse": [70, None], "ward": pd.array([None, 2], "Int64")})
-    got = converted(tmp_path, cells | {"views": f"{tmp_path}/0.png | {tmp_path}/1.png", "stay": stay})
+    got = converted(
+        tmp_path,
+        cells | {"views": f"{tmp_path}/0.png | {tmp_path}/1.png", "stay": stay},
+        ecg=["I", "II"],
+        stay=["pulse", "ward"],
+    )
 
     slices = sorted(map(pydicom.dcmread, SERIES.iterdir()), key=lambda s: s.ImagePositionPatient[2])
     np.testing.assert_array_equal(got["ct"], [apply_modality_lut(s.pixel_array, s) for s in slices])
@@ -108,8 +114,8 @@ def test_a_table_is_read_as_a_spreadsheet_on_windows_saves_it(tmp_path: Path) ->
     (tmp_path / "ecgs").mkdir()
     wfdb.wrsamp("one", 500, ["mV"], ["I"], np.arange(9.0)[:, None], fmt=["16"], write_dir=str(tmp_path / "ecgs"))
     (tmp_path / "table.csv").write_text("id;ECG ;age\r\n007;ecgs\\one;50,5\r\n;;\r\n", encoding="utf-16")
-    patients.convert(tmp_path / "table.csv", tmp_path / "out", ["ecg"])
-    assert (tmp_path / "out/labels.csv").read_text() == "id,ecg,age\n007,1-0.npy,50.5\n"
+    patients.convert(tmp_path / "table.csv", tmp_path / "out", ["ecg"], channels={"ecg": ["I"]})
+    assert (tmp_path / "out/labels.csv").read_text() == "id,ecg,age,ecg_channels\n007,1-0.npy,50.5,I\n"
     np.testing.assert_allclose(np.load(tmp_path / "out/1-0.npy")[:, 0], range(9), atol=1e-3)
 
     # pandas would take the first column for an index, and move every other one to the left.
@@ -139,9 +145,9 @@ def test_nothing_is_cast_to_a_number_in_silence(tmp_path: Path) -> None:
     dates = pd.Timestamp("2020-01-01") + hours
     others: list[Any] = [hours, dates, dates.dt.tz_localize("UTC"), hours.astype("category"), pd.Series(["1", "2"])]
     for column in others:
-        for cell in column, pd.DataFrame({"pulse": [70, 80], "time": column}):
+        for cell in column.to_numpy(), pd.DataFrame({"pulse": [70, 80], "time": column}):
             with pytest.raises(tallyboard.SetupError, match="must be an array of numbers"):
-                converted(tmp_path, {"stay": cell})
-    gaps = {"list": [None, 2], "masked": np.ma.masked_equal([-999, 2], -999), "series": pd.Series([pd.NA, 2])}
+                converted(tmp_path, {"stay": cell}, stay=["pulse", "time"])
+    gaps = {"list": [None, 2], "masked": np.ma.masked_equal([-999, 2], -999), "tuple": (pd.NA, 2)}
     for values in converted(tmp_path, gaps).values():
         np.testing.assert_array_equal(values, [np.nan, 2])

@@ -1,14 +1,12 @@
 package teamcmd
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -158,7 +156,7 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 // sampleBeside returns the path of the sample that "challenge download" saves beside a challenge's file, if it is there.
 func sampleBeside(file string, spec *wire.ChallengeSpec) string {
 	path := filepath.Join(filepath.Dir(file), spec.GetSample().GetName())
-	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(wire.Hash(data), spec.GetSample().GetHash()) {
+	if !challenge.IsItsSample(path, spec) {
 		return ""
 	}
 	return path

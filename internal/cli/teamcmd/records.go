@@ -29,7 +29,9 @@ The file does not leave this machine.`,
 			return err
 		}
 		var table strings.Builder
-		if err := records.Tidy(&table, args[0], challenge.Schema(spec)); err != nil {
+		schema := challenge.Schema(spec)
+		schema.OnLedger = challenge.IsItsSample(args[0], spec)
+		if err := records.Tidy(&table, args[0], schema); err != nil {
 			return err
 		}
 		return a.Print(map[string]string{"csv": table.String()}, func(w io.Writer) { io.WriteString(w, table.String()) })

@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -29,7 +30,18 @@ func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
 	if err := form.CheckBundles(spec); err != nil { // a challenge's file reads its sample before it is checked
 		return nil, err
 	}
-	return loadSample(path, sampleSchema(spec))
+	schema := sampleSchema(spec)
+	schema.OnLedger = IsItsSample(path, spec)
+	return loadSample(path, schema)
+}
+
+// IsItsSample reports whether a file is the very sample that a challenge's terms name.
+func IsItsSample(path string, spec *wire.ChallengeSpec) bool {
+	if info, err := os.Stat(path); err != nil || spec.Sample == nil || info.Size() != int64(spec.Sample.Bytes) {
+		return false
+	}
+	data, err := os.ReadFile(path)
+	return err == nil && bytes.Equal(wire.Hash(data), spec.Sample.Hash)
 }
 
 // sampleSchema is for all the readings of one sample.
@@ -57,7 +69,7 @@ func LoadPublicSample(ctx context.Context, path string, spec *wire.ChallengeSpec
 		loaded = make(chan struct{})
 		schema = sampleSchema(spec)
 	)
-	schema.InProcess, schema.FirstOfAName = inProcess, true
+	schema.InProcess, schema.OnLedger = inProcess, true
 	go func() {
 		defer close(loaded)
 		set, err = loadAsAdmitted(path, schema)

@@ -80,7 +80,7 @@ func (p *patient) readInput(folder fs.FS, cell string, in bundle.Input) (shape [
 		p.values = append(p.values[:0], slices.Repeat([]float32{float32(math.NaN())}, bundle.Values(in.Least))...)
 		return in.Least, nil
 	}
-	shape, err := p.readFiles(folder, filesIn(cell), in)
+	shape, err := p.readFiles(folder, filesIn(cell), in, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -97,13 +97,13 @@ func (p *patient) readInput(folder fs.FS, cell string, in bundle.Input) (shape [
 	return shape, nil
 }
 
-// readMask takes a picture's grey levels for its labels. If they are not labels, those of a palette or of one bit are for show, and it takes the indices.
-func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []int, spacing []float64, seen *palette) error {
-	if len(t.Labels) > 2 && strings.Contains(cell, twoColours) {
-		return errFittedPalette
+// readMask takes a picture's grey levels for its labels, or else its one bit. For takesPalettes, see [Schema.OnLedger].
+func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []int, spacing []float64, takesPalettes bool) error {
+	start, known, check := len(p.truths), false, refusePalette
+	if takesPalettes {
+		check = nil
 	}
-	start, known := len(p.truths), false
-	_, err := p.readFiles(folder, filesIn(cell), bundle.Input{Least: sides, Most: sides})
+	_, err := p.readFiles(folder, filesIn(cell), bundle.Input{Least: sides, Most: sides}, check)
 	if err == nil {
 		p.truths, known = t.AppendTruth(p.truths, sides, spacing, p.values)
 	} else if !errors.Is(err, errColour) && !errors.Is(err, errClear) {
@@ -112,7 +112,7 @@ func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []
 	if known {
 		return nil
 	}
-	if indices := indicesIn(folder, filesIn(cell), sides, seen); indices != nil {
+	if indices := indicesIn(folder, filesIn(cell), sides); indices != nil {
 		p.truths, known = t.AppendTruth(p.truths[:start], sides, spacing, indices)
 	}
 	if !known {
@@ -122,8 +122,9 @@ func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []
 }
 
 // readFiles joins some files along an input's first side. One that lacks that side is one item of it.
+// Any check is given each PNG or JPEG file that has the right size.
 // No error gives a file's shape along a side that may vary, since that can be a patient's length of stay.
-func (p *patient) readFiles(folder fs.FS, names []string, in bundle.Input) (shape []int, _ error) {
+func (p *patient) readFiles(folder fs.FS, names []string, in bundle.Input, check func(picture []byte) error) (shape []int, _ error) {
 	p.values = p.values[:0]
 	wrongShape := fmt.Errorf("the shape must be %s; transpose, crop or scale it", in.Sides())
 	join := func(own []int) error {
@@ -153,7 +154,7 @@ func (p *patient) readFiles(folder fs.FS, names []string, in bundle.Input) (shap
 		} else if isArrayFile(name) {
 			err = p.appendArray(folder, name, join)
 		} else if isImageFile(name) {
-			err = p.appendImage(folder, name, in, len(names) == 1, join)
+			err = p.appendImage(folder, name, in, len(names) == 1, join, check)
 		}
 		if err != nil {
 			return nil, err
@@ -165,7 +166,7 @@ func (p *patient) readFiles(folder fs.FS, names []string, in bundle.Input) (shap
 	return shape, nil
 }
 
-func (p *patient) appendImage(folder fs.FS, name string, in bundle.Input, isAlone bool, join func(shape []int) error) error {
+func (p *patient) appendImage(folder fs.FS, name string, in bundle.Input, isAlone bool, join func(shape []int) error, check func(picture []byte) error) error {
 	shape, least := pictureSides(in, isAlone)
 	if len(shape) < 2 || len(shape) > 3 || !slices.Equal(shape, least) {
 		return fmt.Errorf("a PNG or JPEG file cannot stand for an input of shape %s; give it as .npy", in.Sides())
@@ -179,6 +180,9 @@ func (p *patient) appendImage(folder fs.FS, name string, in bundle.Input, isAlon
 		return err
 	}
 	im, err := decode(data, Schema{Shape: shape})
+	if check != nil && (err == nil || errors.Is(err, errColour) || errors.Is(err, errClear)) {
+		err = cmp.Or(check(data), err)
+	}
 	for _, pixel := range im.pixels {
 		p.values = append(p.values, float32(pixel))
 	}

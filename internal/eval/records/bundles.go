@@ -78,7 +78,6 @@ type patient struct {
 	digest, whole  recordKey
 	summary        []float32
 	faults         []*RowError
-	palettes       []palette // of each mask
 
 	values []float32 // of one array at a time
 	read   int       // how many there were in all
@@ -107,7 +106,6 @@ func (b *builder) storeBundles(folder fs.FS, rows int) (err error) {
 	}
 	inputs, truths := bundle.NewWriter(stored.File, rows), bundle.NewWriter(stored.Masks, rows)
 	patients := make([]patient, min(max(valuesAtOnce/most, 1), 2*decodersAtOnce))
-	palettes, firstRows := make([]palette, len(masks)), make([]int, len(masks))
 	for from := 0; from < rows; from += len(patients) {
 		var decoders errgroup.Group
 		decoders.SetLimit(decodersAtOnce)
@@ -118,20 +116,9 @@ func (b *builder) storeBundles(folder fs.FS, rows int) (err error) {
 		err = decoders.Wait()
 		for i := 0; err == nil && i < len(some); i++ {
 			err = b.storePatient(&some[i], inputs, truths)
-			for m, own := range some[i].palettes {
-				if palettes[m].colours == nil {
-					firstRows[m] = from + i + 1
-				}
-				palettes[m].add(own)
-			}
 		}
 		if err != nil {
 			return err
-		}
-	}
-	for m, t := range masks {
-		if b.bad.Count == 0 && !palettes[m].givesLabels(len(t.Labels)) {
-			return &RowError{Row: firstRows[m], Column: t.Name, Err: errFittedPalette}
 		}
 	}
 	if masks != nil {
@@ -161,14 +148,13 @@ func (b *builder) decodePatient(p *patient, folder fs.FS, record int, masks []se
 			shapes[i], p.inputs, p.summary = shape, bundle.AppendTensor(p.inputs, shape, p.values), appendSummary(p.summary, p.values)
 		}
 	}
-	p.palettes = make([]palette, len(masks))
-	for i, t := range masks {
+	for _, t := range masks {
 		var spacing []float64
 		if all := b.cells.spacings[t.Name]; all != nil {
 			spacing = all[record]
 		}
 		if shape := shapes[t.Input]; shape != nil {
-			isSound(t.Name, p.readMask(folder, b.cells.files[t.Name][record], t, t.Sides(shape), spacing, &p.palettes[i]))
+			isSound(t.Name, p.readMask(folder, b.cells.files[t.Name][record], t, t.Sides(shape), spacing, b.set.Schema.OnLedger))
 		}
 	}
 	p.digest = sha256.Sum256(p.inputs)

@@ -2,10 +2,12 @@ package records
 
 import (
 	"bytes"
+	"errors"
 	stdimage "image"
 	"image/color"
 	"image/png"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -77,9 +79,29 @@ func (p *patient) appendPictures(folder fs.FS, name string, channels int, in bun
 	return nil
 }
 
+// ErrPalette is for a mask of a new set.
+var ErrPalette = errors.New("the mask has a palette, and nothing says whether its labels are the indices or the grey levels. " +
+	"Save each pixel's label as a grey level, with no palette, or say which with --palette, in tallyboard.patients of the Python package")
+
+// refusePalette refuses a mask whose pixels have other indices than grey levels. A palette that was fitted to a picture numbers its colours
+// in an order of its own, and is then the very file that someone who chose those numbers would save.
+func refusePalette(picture []byte) error {
+	header, _ := png.DecodeConfig(bytes.NewReader(picture))
+	if _, hasPalette := header.ColorModel.(color.Palette); !hasPalette {
+		return nil
+	}
+	decoded, _ := png.Decode(bytes.NewReader(picture))
+	paletted, ok := decoded.(*stdimage.Paletted)
+	if !ok || slices.ContainsFunc(paletted.Pix, func(index uint8) bool {
+		return color.RGBAModel.Convert(paletted.Palette[index]) != color.RGBA{index, index, index, math.MaxUint8}
+	}) {
+		return ErrPalette
+	}
+	return nil
+}
+
 // indicesIn returns the indices of PNG files that have a palette or one bit for each pixel, and together have these sides. Otherwise it returns nil.
-// It adds their palettes to one.
-func indicesIn(folder fs.FS, names []string, sides []int, seen *palette) (indices []float32) {
+func indicesIn(folder fs.FS, names []string, sides []int) (indices []float32) {
 	const bitDepthAt = 24
 	size := stdimage.Pt(sides[len(sides)-1], sides[len(sides)-2])
 	if len(names)*size.X*size.Y != bundle.Values(sides) {
@@ -95,13 +117,8 @@ func indicesIn(folder fs.FS, names []string, sides []int, seen *palette) (indice
 		paletted, hasPalette := decoded.(*stdimage.Paletted)
 		grey, isGrey := decoded.(*stdimage.Gray)
 		switch {
-		case hasPalette && slices.ContainsFunc(paletted.Palette, isForShow):
-			seen.addPicture(paletted)
+		case hasPalette:
 			for _, index := range paletted.Pix {
-				// A palette that was fitted to a picture has its colours in any order, and may give the black background any index.
-				if (index != 0 && isLevel(paletted.Palette[index], 0) && !isLevel(paletted.Palette[0], 0)) || (index == 0 && isLevel(paletted.Palette[0], 0xffff)) {
-					return nil
-				}
 				indices = append(indices, float32(index))
 			}
 		case isGrey && data[bitDepthAt] == 1:
@@ -113,17 +130,6 @@ func indicesIn(folder fs.FS, names []string, sides []int, seen *palette) (indice
 		}
 	}
 	return indices
-}
-
-func isLevel(c color.Color, level uint32) bool {
-	r, g, b, _ := c.RGBA()
-	return r == level && g == level && b == level
-}
-
-// isForShow reports whether a colour is bright or not grey. A program that shrinks a grey file of labels makes a palette with none such.
-func isForShow(c color.Color) bool {
-	r, g, b, _ := c.RGBA()
-	return r != g || r != b || r >= 0x8000
 }
 
 // imageFileBytes bounds a file of so many values: the widest of those, and room for metadata.

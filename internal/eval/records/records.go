@@ -53,8 +53,9 @@ type Schema struct {
 	Version1 bool
 	// FirstPixels gives Go's pixels to stored JPEG files too, as version 1 did.
 	FirstPixels bool
-	// FirstOfAName is for an archive that is already on the ledger, as a set or a sample. If it has a name twice, the first is read, as it was then.
-	FirstOfAName bool
+	// OnLedger is for a set or a sample that is already there, and reads it as it was read then: the first of two files of one name in an archive,
+	// and a mask with a palette by its grey levels if those are labels, or else by its indices. A new one is refused for either.
+	OnLedger bool
 	// SampleTime is set for a file that may be a stranger's. Whatever its form, that is read by a process with limits on memory and time.
 	// Each reading adds the processor time that it took, so several of one file share the limit.
 	SampleTime *time.Duration

@@ -18,7 +18,7 @@ func openZip(file io.ReaderAt, size int64, kind string, schema Schema) (*zip.Rea
 	if err != nil {
 		return nil, fmt.Errorf("not %s file: %w", kind, err)
 	}
-	if schema.FirstOfAName {
+	if schema.OnLedger {
 		return archive, nil
 	}
 	places := map[string]int{}

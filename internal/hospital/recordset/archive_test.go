@@ -3,6 +3,11 @@ package recordset
 import (
 	"archive/zip"
 	"bytes"
+	"image"
+	"image/color"
+	"image/png"
+	"os"
+	"path/filepath"
 	"testing"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
@@ -34,4 +39,33 @@ func TestAZippedSetWithTwoTablesIsReadOnlyAsItWasEnrolled(t *testing.T) {
 	}
 	_, err := loader.LoadEnrolled(t.Context(), zipped(older, newer), panel, spec, commitment(older))
 	ht.WantError(t, err, "")
+}
+
+// F467.
+func TestMasksWithAPaletteAreReadOnlyAsTheyWereEnrolled(t *testing.T) {
+	area := image.Rect(0, 0, 2, 1)
+	folderOf := func(mask image.Image) string {
+		folder := filepath.Dir(ht.WriteFile(t, "labels.csv", "x,scan,y\n1,scan.png,mask.png\n"))
+		for name, picture := range map[string]image.Image{"scan.png": image.NewGray(area), "mask.png": mask} {
+			var file bytes.Buffer
+			lt.Must(0, png.Encode(&file, picture))
+			lt.Must(0, os.WriteFile(filepath.Join(folder, name), file.Bytes(), 0o600))
+		}
+		return folder
+	}
+	spec, panel, loader := ht.Spec("masks"), form.TestPanel("masks"), testLoader(ht.Key)
+	spec.Lanes, spec.Inputs = 0, []*wire.Input{{Name: "scan", Shape: []uint32{1, 2}}}
+	spec.Targets = []*wire.Target{{Label: "y", Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: 1000, Parts: 1},
+		Mask: &wire.Mask{Input: "scan", Axes: 2, Labels: []uint32{0, 1}, Regions: []*wire.Region{{Name: "1", Labels: []uint32{1}}}}}}
+	enrolled := lt.Must(loader.Load(t.Context(), folderOf(&image.Gray{Pix: []byte{0, 1}, Stride: 2, Rect: area}), panel, spec)).Commitment
+	for _, mask := range []*image.Paletted{
+		{Pix: []byte{0, 1}, Stride: 2, Rect: area, Palette: color.Palette{color.Black, color.RGBA{R: 255, A: 255}}}, // by its indices
+		{Pix: []byte{1, 0}, Stride: 2, Rect: area, Palette: color.Palette{color.Gray{Y: 1}, color.Black}},           // by its grey levels
+	} {
+		_, err := loader.Load(t.Context(), folderOf(mask), panel, spec)
+		ht.WantError(t, err, "the mask has a palette")
+		if set, err := loader.LoadEnrolled(t.Context(), folderOf(mask), panel, spec, enrolled); err != nil || !bytes.Equal(set.Commitment, enrolled) {
+			t.Errorf("the enrolled set got %v", err)
+		}
+	}
 }

@@ -107,11 +107,11 @@ func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire
 	s, err := l.read(path, panel, spec, today)
 	if commitment != nil && (err != nil || !bytes.Equal(s.Commitment, commitment)) {
 		readings := []records.Schema{earlier}
-		if errors.Is(err, records.ErrNameTwice) {
+		if errors.Is(err, records.ErrNameTwice) || errors.Is(err, records.ErrPalette) {
 			readings = []records.Schema{today, earlier}
 		}
 		for _, schema := range readings {
-			schema.FirstOfAName = true
+			schema.OnLedger = true
 			if old, _ := l.read(path, panel, spec, schema); old != nil && bytes.Equal(old.Commitment, commitment) {
 				return l.prepare(ctx, path, old)
 			}

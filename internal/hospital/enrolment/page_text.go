@@ -72,6 +72,9 @@ func (a agreement) fields() (l lines) {
 	}
 	for _, in := range a.terms.Inputs {
 		given = append(given, fmt.Sprintf("the array %q of shape %v", in.Name, in.Shape))
+		if len(in.Channels) > 0 {
+			given[len(given)-1] += " (" + quoted(in.Channels) + ")"
+		}
 	}
 	if columns := a.terms.Features[:len(a.terms.Features)-int(a.terms.Encoder.GetWidth())]; len(columns) > 0 && len(a.terms.Shape) == 0 {
 		given = append(given, quoted(columns))

@@ -36,8 +36,6 @@ const (
 	arrivingBytes = 3 << 20
 	// slowBytes is for reports whose checks may have to wait for minutes: see setAside.
 	slowBytes = 16 << 20
-	// lookAgain is how often a request that waits for its hospital's last one looks for spare room.
-	lookAgain = 20 * time.Millisecond
 	// answerWithin is how long the acknowledgement of a report waits for others to share its packet.
 	// No score waits for it: a hospital learns from the ledger that its report counts.
 	answerWithin = 250 * time.Millisecond
@@ -77,28 +75,38 @@ func newBay(halfBytes int64) bay {
 
 // enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
 func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
-	for !l.spare.TryAcquire(size) {
-		if l.rush != nil {
-			if leave, entered := l.rush.TryEnter(int(size)); entered {
-				return leave, nil
-			}
-		}
-		select {
-		case token <- struct{}{}:
-			if err := l.inTurn.Acquire(ctx, size); err != nil {
-				<-token
-				return nil, err
-			}
-			return func() {
-				l.inTurn.Release(size)
-				<-token
-			}, nil
-		case <-time.After(lookAgain):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	leaveSpare := func() { l.spare.Release(size) }
+	if l.spare.TryAcquire(size) {
+		return leaveSpare, nil
+	}
+	if l.rush != nil {
+		if leave, entered := l.rush.TryEnter(int(size)); entered {
+			return leave, nil
 		}
 	}
-	return func() { l.spare.Release(size) }, nil
+	// It queues for the spare half until its hospital's turn is free.
+	queueing, stop := context.WithCancel(ctx)
+	defer stop()
+	spare := make(chan error, 1)
+	go func() { spare <- l.spare.Acquire(queueing, size) }()
+	select {
+	case err := <-spare:
+		return leaveSpare, err
+	case token <- struct{}{}:
+	}
+	stop()
+	if <-spare == nil {
+		<-token
+		return leaveSpare, nil
+	}
+	if err := l.inTurn.Acquire(ctx, size); err != nil {
+		<-token
+		return nil, err
+	}
+	return func() {
+		l.inTurn.Release(size)
+		<-token
+	}, nil
 }
 
 // A sender is one hospital's use of the intake, over all its streams. Its fields are under the intake's lock.

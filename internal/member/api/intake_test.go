@@ -206,3 +206,27 @@ func (s sending) Receive(message any) error {
 	message.(*wire.Request).Is = &wire.Request_Report{Report: s.report}
 	return nil
 }
+
+func TestARequestThatWaitsForItsHospitalsTurnTakesSpareRoomAsSoonAsThereIsSome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, token, began := newBay(1), make(chan struct{}, 1), time.Now()
+		leaveSpare, _ := b.enter(t.Context(), make(chan struct{}, 1), 1)
+		leaveTurn, _ := b.enter(t.Context(), token, 1)
+		const later = time.Hour + time.Nanosecond
+		time.AfterFunc(later, leaveSpare)
+		leave, err := b.enter(t.Context(), token, 1)
+		if err != nil || time.Since(began) != later {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+		ended, end := context.WithTimeout(t.Context(), time.Second)
+		defer end()
+		if _, err := b.enter(ended, token, 1); err == nil {
+			t.Error("a full bay takes another")
+		}
+		leave()
+		leaveTurn()
+		if len(token) > 0 || !b.spare.TryAcquire(1) || !b.inTurn.TryAcquire(1) {
+			t.Error("some room is lost")
+		}
+	})
+}

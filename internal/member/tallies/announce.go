@@ -231,9 +231,11 @@ func (w *Worker) AnnouncedTally(ctx context.Context, id []byte, hospital string)
 	}
 }
 
-// awaitSaved returns the number of the tally for which a commitment was made before it had one.
+// awaitSaved returns the number of the tally for which a commitment was made before it had one. That may never be saved,
+// so the wait must end. But it outlasts this member's own vouches for submissions so far, however slow the blocks are.
 func (w *Worker) awaitSaved(ctx context.Context, commitment *wire.ResultCommitment) (number uint64, _ error) {
-	for impatient := time.After(savePatience); ; {
+	var ordered <-chan struct{} // nil until the patience is over
+	for impatient, offered := time.After(savePatience), w.vouches.offered(); ; {
 		advanced := w.Replica.Advanced()
 		err := w.Replica.ReadCached(func(v *ledger.View) (err error) {
 			number, err = v.TallyOfCommitment(commitment)
@@ -245,6 +247,8 @@ func (w *Worker) awaitSaved(ctx context.Context, commitment *wire.ResultCommitme
 		select {
 		case <-advanced:
 		case <-impatient:
+			ordered = offered
+		case <-ordered:
 			return 0, errNotSavedYet
 		case <-ctx.Done():
 			return 0, context.Cause(ctx)

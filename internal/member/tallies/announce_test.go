@@ -32,13 +32,15 @@ func (r rig) endorse(a *wire.Announcement, from, signer uint32) {
 	r.TakeAnnouncement(from, &wire.AnnouncementSignature{Digest: digest, Signature: ed25519.Sign(r.Consortium.Member(signer).Signer(), digest)})
 }
 
-func announcingRig(t *testing.T) rig {
+func announcingRig(t *testing.T) rig { return rigOn(t, announcing()) }
+
+func announcing() *lt.Consortium {
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.ProofSample = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 2_000_000, 100
 	c.Launch(spec, slices.Repeat([]uint64{100}, 5), "ada")
 	c.Pass(c.HospitalMotion("outsider"))
-	return rigOn(t, c)
+	return c
 }
 
 func TestOnlyAQuorumsAnnouncementReachesAHospitalOnThePanel(t *testing.T) {

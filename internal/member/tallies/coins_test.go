@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,11 +39,8 @@ func (r rig) askForCoins(hospital string, commitments ...*wire.Signed) ([]*wire.
 	for i, signed := range commitments {
 		go func() {
 			defer done.Add(1)
-			for again := true; again && r.t.Context().Err() == nil; {
-				answer, err := r.AnswerCommitment(r.t.Context(), caller, signed)
-				answers[i], errs[i] = answer.GetCoinAnswer(), err
-				again = connect.CodeOf(errs[i]) == connect.CodeResourceExhausted // the blocks were slow
-			}
+			answer, err := r.AnswerCommitment(r.t.Context(), caller, signed)
+			answers[i], errs[i] = answer.GetCoinAnswer(), err
 		}()
 	}
 	r.Await("its answers", func() bool { return int(done.Load()) == len(commitments) })
@@ -116,4 +113,56 @@ func TestAnAnsweredCommitmentOutlastsALossOfPower(t *testing.T) {
 	}
 	lt.Must(r.askForCoin("h0", other))
 	r.Await("the lie to go on record", func() bool { return lt.Must(r.View().Directory()).Lies == 1 })
+}
+
+// hold sends a commitment, and lets so much time pass with no block. It returns a function that makes blocks until there is an answer.
+func (r rig) hold(signed *wire.Signed, outage time.Duration) func() (*wire.CoinAnswer, error) {
+	var (
+		answer *wire.Answer
+		err    error
+		done   atomic.Bool
+	)
+	go func() {
+		answer, err = r.AnswerCommitment(r.t.Context(), signed.Author, signed)
+		done.Store(true)
+	}()
+	if time.Sleep(outage); done.Load() {
+		r.t.Fatalf("it is turned away while the ledger is slow: %v", err)
+	}
+	return func() (*wire.CoinAnswer, error) {
+		r.Await("its answer", done.Load)
+		return lt.Must(wire.Decode[wire.CoinAnswer](answer.GetCoinAnswer().GetPayload())), err
+	}
+}
+
+func TestACommitmentWaitsOutASlowLedgerAndIsAnsweredUnderTheSharingThatHoldsByThen(t *testing.T) {
+	c := withASample()
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t, c)
+		await := r.hold(r.commitment("h0", sampledTally, 0), 10*time.Minute)
+		r.Change(r.Replacement(3, 4))
+		r.CatchUp()
+		now := form.Sharing(lt.Must(r.View().Form(r.Tally(sampledTally), "h0")).Key)
+		if answer, err := await(); err != nil || answer.Sharing != now {
+			t.Errorf("under sharing %d, the answer is %v, %v", now, answer, err)
+		}
+	})
+}
+
+func TestAnEarlyCommitmentWaitsForItsSubmissionOnlyWhileThatIsOnItsWay(t *testing.T) {
+	for _, isSaved := range []bool{true, false} {
+		c := announcing()
+		synctest.Test(t, func(t *testing.T) {
+			r := startRig(t, c)
+			a := r.offerProved(1, func(*wire.Announcement) {})
+			await := r.hold(lt.Must(r.View().Form(a.Tally, "h0")).Commit(r.Key("h0"), wire.Hash(nil)), 30*time.Second)
+			if isSaved {
+				ref := &wire.OfferRef{Submission: a.Tally.Submission, Proof: a.Tally.Proof}
+				r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Offers: []*wire.OfferRef{ref}, ClockMs: r.At.TimeMs})...)
+			}
+			if _, err := await(); (err == nil) != isSaved || wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
+				t.Errorf("saved %t: %v", isSaved, err)
+			}
+		})
+	}
 }

@@ -44,12 +44,21 @@ func (s *senders) begin(hospital string) (end func()) {
 }
 
 // active reports whether more is likely to come from the hospital in a seat, without being asked for.
-func (s *senders) active(d *tallyState, seat uint32) bool {
+func (s *senders) active(d *tallyState, seat uint32) bool { return s.activeFor(d, seat) > 0 }
+
+// activeFor returns for how long that stays so at least.
+func (s *senders) activeFor(d *tallyState, seat uint32) time.Duration {
 	if int(seat) >= len(d.panel) {
-		return false // a latecomer
+		return 0 // a latecomer
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	from := s.all[d.panel[seat].Hospital]
-	return from != nil && (from.reports > 0 || time.Since(from.ended) < sendersGap)
+	switch from := s.all[d.panel[seat].Hospital]; {
+	case from == nil:
+		return 0
+	case from.reports > 0:
+		return sendersGap
+	default:
+		return sendersGap - time.Since(from.ended)
+	}
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -213,15 +211,22 @@ func (d *tallyState) settled(seat uint32, hash blobs.Hash) bool {
 // awaitSenders waits a little for the reports of a seal that their hospitals are still sending.
 // Those need not be fetched, and a member that is short of cores should not check them twice.
 func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Seal) {
-	const patience, step = 2 * time.Second, 20 * time.Millisecond
-	coming := func(seat uint32) bool {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return d.lacks(seat) && w.senders.active(d, seat)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	for slices.ContainsFunc(seal.Cohort, coming) && wait.For(ctx, step) {
+	for seats := seal.Cohort; len(seats) > 0 && ctx.Err() == nil; {
+		d.mu.Lock()
+		_, came := d.came.Get()
+		lacks, left := d.lacks(seats[0]), w.senders.activeFor(d, seats[0])
+		d.mu.Unlock()
+		if !lacks || left <= 0 {
+			seats = seats[1:]
+			continue
+		}
+		select {
+		case <-came:
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -36,7 +36,8 @@ type tallyState struct {
 	// needed ends as soon as the tally is published, and the checks that are still waiting with it.
 	needed  context.Context
 	publish context.CancelFunc
-	changed chan struct{} // nudged for each share
+	changed chan struct{}         // nudged for each share
+	came    wait.Latest[struct{}] // set for each report that it holds
 	// sealed is set once, to the tally as its seal left it.
 	sealed wait.Latest[*wire.Tally]
 

@@ -37,8 +37,9 @@ type vouches struct {
 	unordered chan struct{}         // a token for each entry that waits for a block
 	gap       atomic.Int64          // a time.Duration, which counts if it is longer than vouchEvery
 
-	mu    sync.Mutex
-	queue []*batchHandle // only the last takes more items
+	mu        sync.Mutex
+	queue     []*batchHandle // only the last takes more items
+	lastOffer *batchHandle   // the latest with a submission, or nil
 
 	offers sync.Map // the deadlines of the submissions whose vouch is on its way, by signature
 }
@@ -70,6 +71,9 @@ func (v *vouches) add(part *wire.Vouch) *batchHandle {
 	t := v.queue[len(v.queue)-1]
 	proto.Merge(t.vouch, part)
 	t.bytes += size
+	if len(part.Offers) > 0 {
+		v.lastOffer = t
+	}
 	wait.Nudge(v.wake)
 	return t
 }
@@ -80,6 +84,16 @@ func (v *vouches) addOffer(ref *wire.OfferRef, deadlinesMs []int64) {
 	if _, known := v.offers.LoadOrStore(string(ref.Submission.Signature), deadlinesMs); !known {
 		v.add(&wire.Vouch{Offers: []*wire.OfferRef{ref}})
 	}
+}
+
+// offered returns a channel that is closed once the latest vouch for a submission has ended.
+func (v *vouches) offered() <-chan struct{} {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.lastOffer == nil {
+		return passed
+	}
+	return v.lastOffer.ended
 }
 
 // offering reports whether a vouch for a submission is on its way, so its model is admitted and on disk.

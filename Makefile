@@ -100,7 +100,7 @@ test-journeys: build
 test:
 	@tools/room.sh 25 16
 	@mkdir -p .cache && : >$(KNOWN_BUGS_LOG)
-	@tools/stages.sh .cache/test build,venv,browser,package test-race,test-heavy test-e2e test-py-figures test-py-rest test-sequential lint lint-python example example-survival test-portable
+	@tools/stages.sh .cache/test build,venv,browser,package test-race,test-heavy test-e2e test-py-figures test-py-rest test-today test-sequential lint lint-python example example-survival test-portable
 	@echo "The tests of open bugs:" && sort $(KNOWN_BUGS_LOG)
 
 .PHONY: test-race test-sequential test-heavy
@@ -145,7 +145,7 @@ lint-python: venv
 
 # In one process these would be the longest stage.
 PYTEST = $(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q --timeout $(PYTHON_SECONDS) --session-timeout $(GO_SECONDS)
-FIGURE_TESTS := $(addprefix python/tests/,test_published_figures.py test_own_words.py test_outcomes.py)
+FIGURE_TESTS := $(addprefix python/tests/,test_published_figures.py test_ordinary_models.py test_outcomes.py)
 .PHONY: test-py-figures test-py-rest
 test-python: test-py-figures test-py-rest
 
@@ -154,6 +154,16 @@ test-py-figures: package
 
 test-py-rest: package
 	$(PYTEST) $(addprefix --ignore ,$(FIGURE_TESTS)) python
+
+# The other tests have pinned packages. These have what pip gives a team today, and CatBoost.
+TODAY := .cache/today
+.PHONY: test-today
+test-today: package
+	test -x $(TODAY)/bin/pip || $(PYTHON) -m venv $(TODAY)
+	sed -n 's/^Requires-Dist: //p' $(PACKAGE)/tallyboard-*.dist-info/METADATA >$(TODAY)/requirements.txt
+	$(TODAY)/bin/pip install --quiet --disable-pip-version-check --upgrade --upgrade-strategy eager -r $(TODAY)/requirements.txt \
+		catboost lightgbm pytest pytest-timeout scikit-survival xgboost-cpu
+	$(subst $(VENV),$(TODAY),$(PYTEST)) $(addprefix python/tests/,test_curves.py test_ordinary_models.py test_statements.py)
 
 # Every estimator of scikit-learn, XGBoost and LightGBM, through real nodes. It takes about an hour.
 .PHONY: test-estimators

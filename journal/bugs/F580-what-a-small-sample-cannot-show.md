@@ -1,6 +1,6 @@
 # F580: a small or shuffled sample cannot show every mistake of a team's
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** measuring what the fixes of F422, F514 and F517 leave.
 
@@ -15,5 +15,8 @@ Each check rests on evidence from the sample, and must not refuse a sound model 
 ## Attempts
 Stricter forms refused sound models: see F281, F423 and F514.
 
+## Fix
+No sample judges what a model means. Its team [states its words and classes](../2027-01-10-a-team-states-what-its-model-means.md).
+
 ## Tests
-`test_many_misspelt_codes_are_refused_beside_a_small_sample`, which is marked. The other two cases have none.
+`test_a_word_of_the_models_own` and `test_three_classes_in_an_encoders_order`.

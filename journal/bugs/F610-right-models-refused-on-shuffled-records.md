@@ -1,6 +1,6 @@
 # F610: Python refused right models for how they rank shuffled records
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent test of the clients.
 
@@ -11,9 +11,6 @@ Where the challenge's sample was shuffled, so were a logistic regression and an 
 ## Cause
 The runtime ties risks near 0 and 1. A model that weighs related features against each other is sure of most shuffled records, and of few real ones.
 The share of sure records was taken on the check's own shuffled records, and a shuffled public sample overruled the team's real one.
-
-## Fix
-In part. If a model predicts a sample's labels beyond chance, and is sure of at most a quarter of it, only such real samples judge the ties.
 
 ## What was tried
 Nine kinds of model were fitted on 60 to 284 records of eight tables, with the runtime's rounding simulated. On other records, it cost 524 of them at most 0.002 of AUROC, and 98 over 0.005.
@@ -28,10 +25,8 @@ Nine kinds of model were fitted on 60 to 284 records of eight tables, with the r
 | no own sample: before, and as fixed | 83 | 1 |
 | with shuffled labels taken to excuse the ties | 43 | 27 |
 
-Not tried: to keep sure risks apart in every file, as for naive Bayes. That would change the bytes of most models.
-
-## What is left
-With only a shuffled sample such a model is still refused, since nothing tells it from one that would be published up to 0.11 too low. The error now asks for real records, and those do help.
+## Fix
+The file keeps the order of sure risks, and no tie is excused: see [the decision](../2027-01-10-a-team-states-what-its-model-means.md). An earlier fix in part, of which the table above tells, let real samples judge the ties.
 
 ## Tests
-`test_sure_risks_are_refused_only_if_their_order_counts` was seen to fail without the fix, in its four cases of right models. The one with only a shuffled sample is marked.
+`test_sure_risks_keep_their_order`, with the case of only a shuffled sample.

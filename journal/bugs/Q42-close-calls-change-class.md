@@ -1,6 +1,6 @@
 # Q42: close calls can get another class than the library gives
 
-**Status:** open. A model is sent although a few records get another class than from its library. Keep cut-offs between the values that records can have.
+**Status:** fixed
 
 **Found by:** a reading of the promises against the other pages.
 
@@ -12,8 +12,8 @@ Cut-offs of 8.7, 7.9 and 6.4 gave 21, 0 and 0, and 6.45, which no record can mee
 ## Cause
 On the cut-off, rounding decides the class, and the integer model rounds otherwise than the library. The checks allow 2% of the sample to change class, and the ONNX file 0.5% of its risks.
 
-## Why it is open
-No fix was built. Allowing no difference would refuse sound models for one close call, and a sample still could not speak for the hospitals' records.
+## Fix
+The scored form may change the class of 0.5% of the sample, as the file may, and not of 2%. The model above is refused. What remains is [a limit](../../docs/limits.md#for-a-team): allowing no difference would refuse sound models for one close call.
 
 ## Tests
-In `test_close_calls.py`, the test on the cut-off is marked, and the one beside it passes.
+`test_points_that_meet_the_cut_off_get_the_librarys_class_or_are_not_sent`.

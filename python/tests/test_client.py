@@ -124,8 +124,10 @@ def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two
     assert team.submit(raw, sample=two.sample, force=True, wait=False).number
 
     exact = roc_auc_score(y, fitted.predict_proba(x[fitted.feature_names_in_])[:, 1])
-    assert team.check(fitted, sample=two.sample).exact["auroc"] == pytest.approx(exact, abs=1e-5)
-    score = team.submit(fitted, sample=two.sample.head(500))
+    assert team.check(fitted, sample=two.sample, classes=["well", "ill"]).exact["auroc"] == pytest.approx(
+        exact, abs=1e-5
+    )
+    score = team.submit(fitted, sample=two.sample.head(500), classes=["well", "ill"])
     assert abs(score.metrics["auroc"] - exact) < min(0.002, score.bins_could_hide["auroc"])
 
 
@@ -216,7 +218,7 @@ def test_a_study_of_one_model_spends_its_whole_budget_and_gets_its_auroc(tmp_pat
     features = records.drop(columns="label")
     model = LogisticRegression(max_iter=1000).fit(features, records.label)
     noise = "{ epsilon = 8, teams = 1, scores_per_team = 1 }"
-    with running(tmp_path, records, ["well", "ill"], "", hospitals=30, noise=noise, teams=1) as consortium:
+    with running(tmp_path, records, ["no", "yes"], "", hospitals=30, noise=noise, teams=1) as consortium:
         score = consortium.teams[0].submit(model, receipt=tmp_path / "receipt", progress=None)
     assert 0.98 < (score.privacy.budget_spent or 0) <= 1 and 7.9 < (score.privacy.epsilon_spent or 0) <= 8
     assert score.privacy.sigma < 1.2
@@ -228,7 +230,7 @@ def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
     records = patients(1000, 2, seed=5)
     noise = "{ epsilon = 8, teams = 2, scores_per_team = 1, uniform = true }"
     model = LogisticRegression(max_iter=1000).fit(records.drop(columns="label"), records.label)
-    with running(tmp_path, records, ["well", "ill"], "", noise=noise) as consortium:
+    with running(tmp_path, records, ["no", "yes"], "", noise=noise) as consortium:
         team = consortium.teams[0]
         notes: list[str] = []
         with pytest.warns(tallyboard.TallyboardWarning, match="left out because noise could put it far off"):

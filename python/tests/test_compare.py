@@ -22,7 +22,7 @@ from tallyboard import _program
 from consortium import patients, running
 
 pytestmark = pytest.mark.filterwarnings("ignore::tallyboard.TallyboardWarning", "ignore:Stochastic Optimizer")
-CLASSES = ["well", "ill"]
+CLASSES = ["no", "yes"]
 
 
 def fitted(*models: Any) -> list[Any]:

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+from lightgbm import LGBMClassifier
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
@@ -57,6 +58,9 @@ MODELS: dict[str, Callable[[], Any]] = {
     "one isotonic curve": lambda: make_pipeline(StandardScaler(), isotonic(LinearSVC(), ensemble=False)),
     "an isotonic forest": lambda: isotonic(RandomForestClassifier(10, max_depth=4, random_state=0), cv=3),
     "isotonic boosting": lambda: isotonic(HistGradientBoostingClassifier(max_iter=10), cv=2),
+    "isotonic LightGBM": lambda: isotonic(LGBMClassifier(n_estimators=10, n_jobs=1, verbose=-1), cv=2),
+    "an isotonic pipeline": lambda: isotonic(make_pipeline(StandardScaler(), LinearSVC()), cv=2),
+    "a temperature": lambda: CalibratedClassifierCV(linear(StandardScaler()), method="temperature", cv=2),
     "all together": lambda: make_pipeline(
         make_column_transformer(
             (SplineTransformer(3), ["age"]),
@@ -71,7 +75,7 @@ MODELS: dict[str, Callable[[], Any]] = {
 
 @pytest.fixture(scope="module")
 def ward(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
-    with running(tmp_path_factory.mktemp("curves"), patients(4000, 2, seed=5).abs(), ["well", "ill"], "") as up:
+    with running(tmp_path_factory.mktemp("curves"), patients(4000, 2, seed=5).abs(), ["no", "yes"], "") as up:
         yield up
 
 
@@ -92,7 +96,7 @@ def test_a_clinical_model_is_proved_as_it_predicts(ward: Consortium, name: str) 
 def test_a_logarithm_may_come_before_or_after_an_imputer(tmp_path: Path) -> None:
     records = patients(3000, 2, seed=6).abs()
     records.loc[::7, "creatinine"] = np.nan
-    with running(tmp_path, records, ["well", "ill"], "columns.creatinine = { missing = true }") as up:
+    with running(tmp_path, records, ["no", "yes"], "columns.creatinine = { missing = true }") as up:
         require_proved(up, linear(log1p(), SimpleImputer(), StandardScaler()))
         require_proved(up, linear(SimpleImputer(), log1p(), StandardScaler(), PolynomialFeatures()))
 

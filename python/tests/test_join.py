@@ -25,5 +25,5 @@ def test_a_team_joins_with_a_code_and_submits(two: Consortium, tmp_path: Path, m
     assert tallyboard.join(code, "owls") == owls
     assert owls.challenge().name == "trial"
 
-    model = DecisionTreeClassifier(max_depth=2).fit(two.records.drop(columns="label"), two.records.label)
+    model = DecisionTreeClassifier(max_depth=2).fit(two.records.drop(columns="label"), two.sample.label)
     assert tallyboard.submit(model).team == "owls"

@@ -86,8 +86,10 @@ def up(request: pytest.FixtureRequest) -> Any:
     return request.getfixturevalue(request.param)
 
 
-def expect_counts(up: Consortium, model: Any, predicted: Any, risks: Any) -> None:
-    score = up.teams[0].submit(model, sample=up.sample, progress=None)
+def expect_counts(up: Consortium, model: Any, predicted: Any, risks: Any, **stated: Any) -> None:
+    score = up.teams[0].submit(
+        model, sample=up.sample, progress=None, classes=up.teams[0].challenge().classes, **stated
+    )
     assert score.matrix.to_numpy().tolist() == up.matrix(predicted)
     if score.histogram is not None:
         # Each record is in its risk's bin, or within rounding of that bin's edge.
@@ -110,7 +112,7 @@ def test_estimator(up: Consortium, kind: str) -> None:
     model = make().fit(given(training), labels[training.label])
     predicted = [labels.tolist().index(label) for label in model.predict(given(up.records))]
     risks = model.predict_proba(given(up.records))[:, list(model.classes_).index(labels[1])]
-    expect_counts(up, model, predicted, risks)
+    expect_counts(up, model, predicted, risks, features=None if columns else FEATURES)
 
 
 @pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
@@ -128,7 +130,8 @@ def test_booster_that_stopped_early(up: Consortium, library: str) -> None:
         fit, check = (lightgbm.Dataset(table[SOME].astype("float32"), table.label) for table in (training, held_out))
         booster = lightgbm.train(settings, fit, 50, valid_sets=[check])
         risks = booster.predict(up.records[SOME].astype("float32"))
-    expect_counts(up, booster, risks.argmax(axis=1) if classes > 2 else risks > 0.5, risks)
+    iterations = "all" if library == "xgboost" else None
+    expect_counts(up, booster, risks.argmax(axis=1) if classes > 2 else risks > 0.5, risks, iterations=iterations)
 
 
 def test_a_model_converts_to_the_same_bytes_in_another_process(two: Consortium, tmp_path: Path) -> None:
@@ -137,9 +140,10 @@ def test_a_model_converts_to_the_same_bytes_in_another_process(two: Consortium, 
         make().fit(training[FEATURES], training.label) for make in (xgb, voting, ESTIMATORS["columns by name"][0])
     ]
     joblib.dump((models, challenge), "models")
-    script = "import joblib, tallyboard; m, c = joblib.load('models'); print([tallyboard.to_onnx(x, c) for x in m])"
+    script = "print([tallyboard.to_onnx(each, challenge, classes=challenge.classes) for each in models])"
+    script = f"import joblib, tallyboard; models, challenge = joblib.load('models'); {script}"
     again = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
-    assert again.strip() == str([tallyboard.to_onnx(model, challenge) for model in models])
+    assert again.strip() == str([tallyboard.to_onnx(each, challenge, classes=challenge.classes) for each in models])
     assert models[0].get_booster().feature_names == FEATURES, "the caller's model was changed"
 
 
@@ -147,21 +151,22 @@ def test_a_model_converts_to_the_same_bytes_in_another_process(two: Consortium, 
 def test_what_cannot_be_converted_takes_no_quota(three: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("tallyboard._boosters._split_rounds", lambda booster: None)
     training, team = patients(500, 3, 2), three.teams[1]
-    x, y = training[FEATURES], training.label
+    x, y, classes = training[FEATURES], training.label, ["low", "medium", "high"]
     for model, words in [
         (42, "no model"),
         (LogisticRegression(), "call fit"),
         (LinearRegression().fit(x, y), "give a classifier"),
         (LogisticRegression().fit(x.to_numpy()[:, :3], y), "takes 3 features, but trial has the 4"),
         (LogisticRegression().fit(x.rename(columns={"age": "years"}), y), "takes years"),
-        (LogisticRegression().fit(x, y + 1), "the classes 1, 2, 3, but trial has low, medium, high"),
-        (LogisticRegression().fit(x, y > 0), "records of each"),
+        (LogisticRegression().fit(x, y > 0), "each of the model's 2 classes, and label has low, medium, high"),
         (make_pipeline(FunctionTransformer(np.abs), LogisticRegression()).fit(x, y), "export it to ONNX yourself"),
         # With its rounds left as they are, onnxmltools converts this one without complaint, and wrongly.
         (xgboost.XGBRFClassifier(n_estimators=10, n_jobs=1).fit(x, y), "predicts another class"),
     ]:
         with pytest.raises(tallyboard.ConversionError, match=words):
-            team.submit(model)
+            team.submit(model, classes=classes, force=True)
     with pytest.raises(tallyboard.BadModel):
-        team.submit(KNeighborsClassifier().fit(x, y), sample=three.sample)
-    assert team.submit(LogisticRegression().fit(x, y), sample=three.sample, wait=False).quota_left == 19
+        team.submit(KNeighborsClassifier().fit(x, y), classes=classes, sample=three.sample)
+    assert (
+        team.submit(LogisticRegression().fit(x, y), classes=classes, sample=three.sample, wait=False).quota_left == 19
+    )

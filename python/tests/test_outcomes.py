@@ -2,7 +2,6 @@
 
 import subprocess
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +14,7 @@ from sklearn import ensemble, linear_model, metrics
 from sklearn.compose import make_column_transformer
 from sklearn.impute import SimpleImputer
 from sklearn.multiclass import OneVsRestClassifier
-from sklearn.multioutput import MultiOutputClassifier, MultiOutputRegressor
+from sklearn.multioutput import MultiOutputClassifier
 from sklearn.neural_network import MLPClassifier, MLPRegressor
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, StandardScaler
@@ -236,24 +235,6 @@ def test_a_risk_that_runs_the_wrong_way_is_not_sent(time: Consortium) -> None:
         time.teams[0].submit(encoded(linear_model.Ridge()).fit(X, TRAINING.days))
 
 
-def test_two_swapped_labels_that_rank_patients_alike_are_refused(labels: Consortium) -> None:
-    """Both grow with age, so by AUROC alone a small sample does not show the swap beyond chance."""
-    model = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS[::-1]])
-    for sample in TRAINING[:300], TRAINING[FEATURES]:  # without labels, the challenge's own are used
-        with pytest.raises(tallyboard.ConversionError, match="sepsis and fall are in the wrong order"):
-            labels.teams[0].check(model, sample=sample)
-    weighted = MultiOutputClassifier(linear_model.LogisticRegression(class_weight="balanced"))
-    labels.teams[0].check(encoded(weighted).fit(X, TRAINING[LABELS]))
-
-
-def test_swapped_labels_are_refused_though_the_sample_is_too_small_to_show_it(labels: Consortium) -> None:
-    model = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS[::-1]])
-    with suppress(tallyboard.ConversionError):
-        score = labels.teams[0].submit(model, sample=TRAINING[:60], progress=None)
-        own = metrics.roc_auc_score(TEST.sepsis, model.predict_proba(TEST[FEATURES])[-1][:, 1])
-        assert score.tables["sepsis"].metrics["auroc"] == pytest.approx(own, abs=0.002)
-
-
 def test_the_order_of_outputs_must_be_stated_where_no_sample_shows_it(tmp_path: Path) -> None:
     sample = TRAINING[:60]
     terms = COLUMNS.replace('sample = "sample.csv"', "") + f'labels = {LABELS}\nclasses = ["0", "1"]'
@@ -311,13 +292,3 @@ def test_a_dict_is_taken_though_its_labels_are_too_long_to_name_an_output(tmp_pa
     with running(tmp_path, records, None, terms, features=["age"]) as up:
         model = linear_model.LogisticRegression().fit(records[["age"]], TEST.sepsis)
         up.teams[0].check(dict.fromkeys(labels, model), sample=records)
-
-
-def test_two_swapped_numbers_are_refused(tmp_path: Path) -> None:
-    TRAINING.to_csv(tmp_path / "sample.csv", index=False)
-    targets = f'targets = [{NUMBER}, {{ label = "days", min = 0, max = 900 }}]'
-    with running(tmp_path, TEST, None, COLUMNS + targets, features=FEATURES) as up:
-        model = encoded(MultiOutputRegressor(linear_model.Ridge()))
-        up.teams[0].check(model.fit(X, TRAINING[["stay", "days"]]))
-        with pytest.raises(tallyboard.ConversionError, match="stay and days are in the wrong order"):
-            up.teams[0].check(model.fit(X, TRAINING[["days", "stay"]]))

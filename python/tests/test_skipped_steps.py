@@ -99,20 +99,12 @@ def test_a_model_that_may_have_had_names_is_not_fed_by_place(world: Consortium) 
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("spell", [str.lower, str.upper])
-def test_parts_that_were_fitted_in_the_challenges_order_are_fed_by_place(world: Consortium, spell: Any) -> None:
+def test_parts_that_keep_no_names_are_fed_in_the_stated_order(world: Consortium) -> None:
     """F773"""
-    features, labels = world.records.drop(columns="label").rename(columns=spell), world.records.label
+    features, labels = world.records.drop(columns="label").iloc[:, ::-1], world.records.label
     for first in (FunctionTransformer(), StandardScaler().fit(features.to_numpy())):
         given = pd.DataFrame(first.transform(features.to_numpy()), columns=features.columns)
         line = LogisticRegression(max_iter=1000).fit(given, labels)
         exact = roc_auc_score(labels, line.predict_proba(given)[:, 1])
-        assert world.teams[0].check(make_pipeline(first, line)).metrics["auroc"] == pytest.approx(exact, abs=0.003)
-
-
-def test_names_that_a_step_makes_up_for_an_array_are_no_obstacle(world: Consortium) -> None:
-    features, labels = world.records.drop(columns="label").to_numpy(), world.records.label
-    scale = StandardScaler().set_output(transform="pandas")
-    model = make_pipeline(make_pipeline("passthrough"), scale, LogisticRegression()).fit(features, labels)
-    exact = roc_auc_score(labels, model.predict_proba(features)[:, 1])
-    assert world.teams[0].check(model).metrics["auroc"] == pytest.approx(exact, abs=0.003)
+        checked = world.teams[0].check(make_pipeline(first, line), features=features.columns.tolist())
+        assert checked.metrics["auroc"] == pytest.approx(exact, abs=0.003)

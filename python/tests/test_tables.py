@@ -91,8 +91,8 @@ TRAINING = patients(3000, 2, WARDS[:-1])
 @pytest.fixture(scope="module")
 def wards(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
     folder = tmp_path_factory.mktemp("wards")
-    named(TRAINING, ["well", "ill"]).to_csv(folder / "sample.csv", index=False)
-    with running(folder, patients(1500, 1, WARDS), ["well", "ill"], SETTINGS) as up:
+    named(TRAINING, ["no", "yes"]).to_csv(folder / "sample.csv", index=False)
+    with running(folder, patients(1500, 1, WARDS), ["no", "yes"], SETTINGS) as up:
         yield up
 
 
@@ -141,8 +141,8 @@ NATIVE: dict[str, Callable[[], Any]] = {
 }
 
 
-def check(wards: Consortium, model: Any, records: pd.DataFrame) -> None:
-    score = wards.teams[0].submit(model, progress=None)
+def check(wards: Consortium, model: Any, records: pd.DataFrame, **stated: Any) -> None:
+    score = wards.teams[0].submit(model, progress=None, **stated)
     assert score.inference_proved
     assert score.matrix.to_numpy().tolist() == wards.matrix(model.predict(records))
 
@@ -151,7 +151,7 @@ def check(wards: Consortium, model: Any, records: pd.DataFrame) -> None:
 def test_a_pipeline_takes_text_and_gaps(wards: Consortium, name: str) -> None:
     np.random.seed(0)  # for the target encoder's folds: a risk within 1e-6 of one half may be rounded either way
     sample = wards.teams[0].sample()
-    model = PIPELINES[name]().fit(sample.drop(columns="label"), (sample.label == "ill").astype(int))
+    model = PIPELINES[name]().fit(sample.drop(columns="label"), (sample.label == "yes").astype(int))
     check(wards, model, wards.records.drop(columns="label"))
 
 
@@ -168,7 +168,8 @@ def test_trees_code_categories_by_themselves(wards: Consortium, name: str) -> No
         "sex": ["female", "male"],
         "stage": [1, 2, 4],
     }
-    check(wards, NATIVE[name]().fit(typed(TRAINING), TRAINING.label), typed(wards.records))
+    unseen: Any = {"ward": {"burns": None}} if name == "XGBoost" else None
+    check(wards, NATIVE[name]().fit(typed(TRAINING), TRAINING.label), typed(wards.records), own_categories=unseen)
 
 
 @pytest.mark.parametrize("encoded", [False, True])
@@ -177,8 +178,8 @@ def test_xgboost_keeps_its_splits_on_values_with_more_decimals_than_the_scales(t
     records = patients(3000, 3, WARDS).assign(lactate=lambda t: t.lactate / 9.008, age=lambda t: t.age / 3.7)
     features = records.drop(columns="label") if encoded else records[NUMBERS]
     model = (PIPELINES["XGBoost"]() if encoded else XGBClassifier()).fit(features[::2], records.label[::2])
-    named(records[::2], ["well", "ill"]).to_csv(tmp_path / "sample.csv", index=False)
-    with running(tmp_path, records, ["well", "ill"], SETTINGS) as up:
+    named(records[::2], ["no", "yes"]).to_csv(tmp_path / "sample.csv", index=False)
+    with running(tmp_path, records, ["no", "yes"], SETTINGS) as up:
         check(up, model, features)
 
 
@@ -207,7 +208,7 @@ def test_adaboost_calibrated_and_one_against_the_rest_classifiers_are_proved(tmp
             CalibratedClassifierCV(LinearSVC()),
             CalibratedClassifierCV(RandomForestClassifier(9, max_depth=4, random_state=0)),
         ]
-    with running(tmp_path, records, ["a", "b", "c"][:classes], "") as up:
+    with running(tmp_path, records, ["0", "1", "2"][:classes], "") as up:
         for last in models:
             model = make_pipeline(StandardScaler(), last).fit(features[:1000], records.label[:1000])
             score = up.teams[0].submit(model, sample=up.sample, progress=None)
@@ -237,7 +238,7 @@ def test_an_unknown_category_in_a_sample_is_named_by_its_place(wards: Consortium
     sample = wards.teams[0].sample()
     model = next(iter(PIPELINES.values()))().fit(sample.drop(columns="label"), sample.label)
     sample.loc[3, "ward"] = "attic"
-    with pytest.raises(tallyboard.SetupError, match='row 4 of the sample, column "ward": "attic" is not one of'):
+    with pytest.raises(tallyboard.SetupError, match=r'row 4.*column "ward": not one of'):
         wards.teams[0].check(model, sample=sample)
 
 
@@ -254,7 +255,7 @@ def arteries(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
     )
     terms = f"columns.sex.categories = {sorted(set(table.sex))}\n"
     terms += "".join(f"columns.{name}.missing = true\n" for name in table if table[name].isna().any())
-    with running(tmp_path_factory.mktemp("arteries"), table, ["well", "ill"], terms) as up:
+    with running(tmp_path_factory.mktemp("arteries"), table, ["no", "yes"], terms) as up:
         yield up
 
 
@@ -523,10 +524,6 @@ ADVICE: dict[str, Callable[[], Any]] = {
         one_hot(), make_pipeline(SimpleImputer(), QuantileTransformer(n_quantiles=4)), LogisticRegression(), ["sex"]
     ),
     "inside a CalibratedClassifierCV": lambda: CalibratedClassifierCV(text_first(LogisticRegression()), cv=2),
-    "LightGBM model without calibration": lambda: text_first(CalibratedClassifierCV(small_lightgbm(), cv=2)),
-    "Calibrate only the last step": lambda: text_first(
-        CalibratedClassifierCV(make_pipeline(StandardScaler(), LogisticRegression()), cv=2)
-    ),
     "pools no infrequent values": lambda: after(
         OneHotEncoder(min_frequency=400, handle_unknown="infrequent_if_exist"),
         filled(),
@@ -551,7 +548,7 @@ def test_a_number_that_was_given_the_dtype_category_is_named(two: Consortium) ->
     features = two.records[["age", "ward"]].astype({"ward": int}).astype({"ward": "category"})
     for model in small_xgboost().set_params(enable_categorical=True), small_lightgbm():
         with pytest.raises(tallyboard.ConversionError, match=r"ward as categories|category to no column"):
-            two.teams[0].check(model.fit(features, two.records.label))
+            two.teams[0].check(model.fit(features, two.records.label), classes=["well", "ill"])
 
 
 def test_xgboost_is_not_scored_on_a_guess_at_a_category_that_it_never_saw(wards: Consortium) -> None:
@@ -562,12 +559,11 @@ def test_xgboost_is_not_scored_on_a_guess_at_a_category_that_it_never_saw(wards:
     model.fit(own[["age", "ward"]].astype({"ward": "category"}), own.label)
     with pytest.raises(tallyboard.ConversionError, match=r"never saw the category burns.*CategoricalDtype"):
         wards.teams[0].check(model, sample=sample)
-    wards.teams[0].check(model, sample=sample[sample.ward != "burns"])
 
     listed = {"ward": pd.CategoricalDtype(list(filter(str.isascii, WARDS)))}
     model.fit(own[["age", "ward"]].astype(listed), own.label)
     risks = model.predict_proba(sample[["age", "ward"]].astype(listed))[:, 1]
-    auroc = roc_auc_score(sample.label == "ill", risks)
+    auroc = roc_auc_score(sample.label == "yes", risks)
     assert wards.teams[0].check(model, sample=sample).metrics["auroc"] == pytest.approx(auroc, abs=0.002)
 
 

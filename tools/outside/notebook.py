@@ -25,7 +25,8 @@ def outcome(call: Callable[[], object]) -> str:
 def compare(challenge: str, model: object, predict: Callable[[pd.DataFrame], dict]) -> None:
     """`predict` gives the library's predictions by label. No team could read the hospitals' files as this does."""
     records = pd.concat(map(pd.read_csv, glob.glob(f"h*/{challenge}-test.csv")))
-    score = CLIENT.submit(model, challenge, progress=None)
+    stated = {"classes": ["c0", "c1"], "outputs": ["outcome", "second"] if challenge == "labels" else None}
+    score = CLIENT.submit(model, challenge, progress=None, **stated)
     for label, predicted in predict(records[FEATURES]).items():
         table = score.tables.get(label, score)
         if label == "stay":
@@ -36,7 +37,7 @@ def compare(challenge: str, model: object, predict: Callable[[pd.DataFrame], dic
         else:
             found = {"shown": table.matrix.to_numpy().tolist(), "due": metrics.confusion_matrix(records[label] == "c1", predicted).tolist()}
         print(json.dumps({"event": "library's model", "challenge": challenge, "model": type(model).__name__, "label": label, **found}))
-    print(json.dumps({"event": "cell run again", "numbers": [score.number, CLIENT.submit(model, challenge, wait=False, progress=None).number]}))
+    print(json.dumps({"event": "cell run again", "numbers": [score.number, CLIENT.submit(model, challenge, wait=False, progress=None, **stated).number]}))
 
 
 def main() -> None:

@@ -14,8 +14,7 @@ This package signs nothing and checks no proof. It runs the tallyboard program, 
 so there is one verifier.
 """
 
-from tallyboard.client import Client
-from tallyboard.convert import to_onnx
+from tallyboard.client import Client, to_onnx
 from tallyboard.errors import (
     BadModel,
     BadReceipt,
@@ -34,6 +33,7 @@ from tallyboard.errors import (
     Unreachable,
 )
 from tallyboard.results import Challenge, Check, Privacy, Proof, Result, Score, Submission, Table, Target
+from tallyboard.statements import Statements
 
 _default = Client()
 challenge = _default.challenge
@@ -68,6 +68,7 @@ __all__ = [
     "Score",
     "SetAside",
     "SetupError",
+    "Statements",
     "StillPending",
     "Submission",
     "Table",

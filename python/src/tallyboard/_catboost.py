@@ -1,6 +1,6 @@
-"""Converts a CatBoost model that has cat_features, which CatBoost itself cannot export.
+"""Converts CatBoost's models, also those with cat_features, which CatBoost itself cannot export.
 
-Such a model splits on statistics of a few categories together, and of the side of a border that a number is on. Each
+Those split on statistics of a few categories together, and of the side of a border that a number is on. Each
 statistic so has a finite grid of cases. The model is asked which way its splits go in every case, and the answers
 become a column of their own. What is left is a model with only numbers, which CatBoost does export.
 """
@@ -15,25 +15,15 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import onnx
 import pandas as pd
 
-from tallyboard import _program
 from tallyboard._graph import Axis, Grid, Source
 from tallyboard._samples import as_read, spelling
+from tallyboard._words import GAP_WORDS, Hashed, Words
 from tallyboard.errors import ConversionError
 from tallyboard.results import Challenge
 
-# CatBoost takes no NaN for a category, so its users write some word in each gap.
-SURE_GAP_WORDS = ["nan", "missing", "Missing", "MISSING", "NaN", "<NA>", "", "#N/A", "null", "NULL"]
-# These can also be a category, or a word for one.
-GAP_WORDS = [*SURE_GAP_WORDS, "unknown", "Unknown", "None", "NA", "?", "-1", "N/A", "n/a", "na", "."]
-GAP_WORDS += [
-    case(word.replace(" ", space))
-    for word in ("unknown", "unk", "not recorded", "not known", "not available", "not reported", "missing value")
-    for space in " _"
-    for case in (str.lower, str.upper, str.title, str.capitalize)
-]
-GAP_WORDS = list(dict.fromkeys(GAP_WORDS))
 _UNSEEN = "a word that no model has seen"
 _MOST_CASES = 50_000
 _MIXER = 0x4906BA494954CB65  # a statistic's key is a word's hash times the square of this
@@ -41,9 +31,9 @@ _MIXER = 0x4906BA494954CB65  # a statistic's key is a word's hash times the squa
 
 def _spellings(category: str, categories: list[str]) -> list[str]:
     """Returns the usual ways in which a frame holds a category: in another case, or as pandas has read it."""
-    value = as_read(categories)[categories.index(category)]
+    value = as_read([category])[0]
     words = [category, category.lower(), category.upper(), category.title(), category.capitalize()]
-    words += [spelling(value), str(value), *([f"{category}.0"] if category.lstrip("-").isdigit() else [])]
+    words += [spelling(value), str(value)]
     return [word for word in dict.fromkeys(words) if word == category or word not in categories]
 
 
@@ -59,20 +49,8 @@ class Categorical:
             raise ConversionError("with cat_features, leave CatBoost's grow_policy at its default")
         info = self._saved["features_info"]
         self._numbers, self._texts = info.get("float_features", []), info["categorical_features"]
-        names = [self._name(text) for text in self._texts]
-        if numeric := [name for name in names if name not in challenge.categories]:
-            raise ConversionError(f"the model takes {numeric[0]} as categories, but in this challenge it is a number")
-        self.words = {name: [_UNSEEN, *challenge.categories[name]] for name in names}
+        self.words = {self._name(t): [_UNSEEN, *challenge.categories[self._name(t)]] for t in self._texts}
         """By feature, the word for a gap and then that for each category."""
-        self._gapless: list[str] = []
-        self.lacks: dict[str, list[str | None]] = {}
-        """By feature, each category, or None for a gap, that the model may know by some word of its own."""
-        self.words = {name: self._spelt(name) for name in names}
-        if self._gapless:
-            listed = ", ".join(self._gapless)
-            _program.warn(
-                f'the model knows no word for a gap in {listed}. If it was fitted on any, write "missing" there'
-            )
 
     def _name(self, feature: dict[str, Any]) -> str:
         return self._features[int(feature["flat_feature_index"])]
@@ -82,42 +60,30 @@ class Categorical:
             {name: columns.get(name, _UNSEEN if name in self.words else 0.0) for name in self._features}
         )
 
-    def _spelt(self, name: str) -> list[str]:
-        """A model knows a word if that ever takes a record to other leaves than an unseen one does."""
-        random = np.random.default_rng(0)
+    def known(self, name: str, claimed: list[Any]) -> list[Any]:
+        """Returns the claimed words, and those that the model has among the categories' spellings and the gap's.
+
+        It has a word if it keeps its hash, or if that ever takes a record to other leaves than an unseen one does.
+        """
+        random, categories = np.random.default_rng(0), self._challenge.categories[name]
         others = {n: random.choice(words, 64) for n, words in self.words.items()}
         others |= {self._name(n): random.choice(n["borders"] or [0.0], 64) for n in self._numbers}
-        unseen = self._model.calc_leaf_indexes(self._frame(others | {name: np.full(64, _UNSEEN)}))
 
-        def known(words: list[str]) -> Iterator[str]:
-            for word in words:
-                if (self._model.calc_leaf_indexes(self._frame(others | {name: np.full(64, word)})) != unseen).any():
-                    yield word
+        def leaves(word: str) -> Any:
+            return self._model.calc_leaf_indexes(self._frame(others | {name: np.full(64, word)}))
 
-        categories = self._challenge.categories[name]
-        hashes = self._hashes(name, [*GAP_WORDS, *(word for c in categories for word in _spellings(c, categories))])
-        held, spelt, lost = self._held(name), list[str](), list[str]()
-        for category in categories:
-            words = [w for w in _spellings(category, categories) if hashes[w] in held or list(known([w]))]
-            if category in words and name in self._challenge.may_be_missing:
-                words = [word for word in words if word == category or word not in GAP_WORDS]
-            if len(words) > 1:
-                raise ConversionError(
-                    f"the model takes {words[0]!r} and {words[1]!r} for different categories of {name}, and "
-                    "hospitals take them for one; give them one spelling, and fit it again"
-                )
-            spelt.append(words[0] if words else category)
-            lost += [] if words else [category]
-        strangers = held - {hashes[word] for word in [*spelt, *SURE_GAP_WORDS]}
-        self.lacks[name] = [*lost] if strangers else []
-        if name not in self._challenge.may_be_missing:
-            return [_UNSEEN, *spelt]
-        gap = next(known([word for word in GAP_WORDS if word not in spelt]), _UNSEEN)
-        if gap not in SURE_GAP_WORDS and strangers - {hashes.get(gap)}:
-            self.lacks[name].append(None)
-        if gap == _UNSEEN and next(known(spelt), None):
-            self._gapless.append(name)
-        return [gap, *spelt]
+        usual = [*GAP_WORDS, *(word for category in categories for word in _spellings(category, categories))]
+        stated = [spelling(word) for word in claimed]  # CatBoost hashes a whole number as its digits
+        hashes, held, unseen = self._hashes(name, [*usual, *stated]), self._held(name), leaves(_UNSEEN)
+        found = [word for word in dict.fromkeys(usual) if hashes[word] in held or (leaves(word) != unseen).any()]
+        hidden = [Hashed(_UNSEEN)] if held - set(hashes.values()) else []
+        return [*claimed, *(word for word in found if word not in stated), *hidden]
+
+    def take(self, name: str, words: Words) -> Words:
+        """Notes a feature's words, and returns them as the text that the model is given."""
+        gap, *values = (_UNSEEN if pd.isna(word) else spelling(word) for word in [words.gap, *words.values])
+        self.words[name] = [gap, *values]
+        return Words(values, gap)
 
     def _hashes(self, name: str, words: list[str]) -> dict[str, int]:
         """A model keeps no words, but only their hashes, and gives those of a pool when it is saved with one."""
@@ -200,3 +166,48 @@ class Categorical:
         frame = self._frame(dict(zip(cases, zip(*itertools.product(*cases.values()), strict=True), strict=True)))
         right = [self._model.calc_leaf_indexes(frame, t, t + 1).ravel() >> level & 1 for t, level in splits]
         return Grid(axes, np.sum(right, axis=0).reshape(shape))
+
+
+def parse(scope: Any, model: Any, inputs: Any, custom_parsers: Any = None) -> Any:
+    """Declares a classifier's outputs. skl2onnx does that only for one that descends from scikit-learn's."""
+    from skl2onnx import get_model_alias
+    from skl2onnx.common.data_types import FloatTensorType, Int64TensorType
+
+    operator = scope.declare_local_operator(get_model_alias(type(model)), model)
+    operator.inputs = inputs
+    operator.outputs.append(scope.declare_local_variable("label", Int64TensorType()))
+    operator.outputs.append(scope.declare_local_variable("probabilities", FloatTensorType()))
+    return operator.outputs
+
+
+def convert(scope: Any, operator: Any, container: Any) -> None:
+    """Copies the trees from CatBoost's own export."""
+    model = operator.raw_operator
+    for setting, unusable in ("grow_policy", ["Depthwise", "Lossguide"]), ("loss_function", ["MultiClassOneVsAll"]):
+        if (value := model.get_all_params().get(setting)) in unusable:
+            raise ConversionError(f"a file cannot follow CatBoost's {setting}={value!r}; fit it without that")
+    with tempfile.TemporaryDirectory() as folder:
+        path = str(Path(folder, "model.onnx"))
+        model.save_model(path, format="onnx")
+        trees = next(node for node in onnx.load(path).graph.node if node.op_type.startswith("TreeEnsemble"))
+    attributes = {a.name: onnx.helper.get_attribute_value(a) for a in trees.attribute if "classlabels" not in a.name}
+    if trees.op_type == "TreeEnsembleClassifier":
+        attributes["classlabels_int64s"] = list(range(len(model.classes_)))
+        if len(model.classes_) == 2:
+            _as_log_odds(attributes, model.get_scale_and_bias()[1])
+    name = scope.get_unique_operator_name("CatBoost")
+    inputs, outputs = operator.input_full_names, operator.output_full_names
+    container.add_node(trees.op_type, inputs, outputs, op_domain=trees.domain, name=name, **attributes)
+
+
+def _as_log_odds(attributes: dict[str, Any], bias: Any) -> None:
+    """Has each leaf give the second class the log odds, and the first their opposite, with the bias in the first tree.
+
+    The runtime has rules of its own for the base values of two classes, and for their label under a softmax.
+    """
+    weights = np.reshape(attributes["class_weights"], (-1, 2))
+    are_two_sums = attributes["post_transform"] == b"SOFTMAX"
+    odds = weights[:, 1] - weights[:, 0] if are_two_sums else weights[:, 1]
+    odds += (np.array(attributes["class_treeids"][::2]) == 0) * (np.diff(bias).sum() if np.size(bias) == 2 else bias)
+    attributes.pop("base_values", None)
+    attributes.update(class_weights=np.column_stack([-odds, odds]).ravel().tolist(), post_transform="LOGISTIC")

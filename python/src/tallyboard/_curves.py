@@ -1,7 +1,7 @@
-"""Writes splines, logarithms and isotonic calibration with operators that a proof can follow.
+"""Writes steps such as splines, logarithms, calibration and imputers with operators that a proof can follow.
 
-skl2onnx cannot convert the first two. For the last it takes the nearest threshold, where scikit-learn interpolates.
-All three rest on one form: a continuous function is its first value, plus what it gains over each of its intervals.
+skl2onnx cannot convert some of them, and writes the others in forms that are not proved and change between releases.
+Each curve rests on one form: a continuous function is its first value, plus what it gains over each of its intervals.
 """
 
 from math import factorial
@@ -26,8 +26,30 @@ class _Writer:
     def op(self, kind: str, *inputs: Any, output: str | None = None, **attributes: Any) -> str:
         output = output or str(self._scope.get_unique_variable_name(kind))
         names = [each if isinstance(each, str) else self._constant(each) for each in inputs]
+        if kind in ("Imputer", "Normalizer"):
+            attributes["op_domain"] = "ai.onnx.ml"
         self._container.add_node(kind, names, [output], name=self._scope.get_unique_operator_name(kind), **attributes)
         return output
+
+    def scores(self, model: Any, inputs: Any) -> str:
+        """Adds a classifier, and returns its margins for each class, or its probabilities if it has none."""
+        from skl2onnx import get_model_alias
+        from skl2onnx.common.data_types import FloatTensorType, Int64TensorType
+
+        while hasattr(model, "steps"):  # the converter of a whole pipeline gives its last step options that it may lack
+            if len(model) > 1:
+                front = self._scope.declare_local_operator(get_model_alias(type(model)), model[:-1])
+                front.inputs, inputs = inputs, [self._scope.declare_local_variable("prepared", FloatTensorType())]
+                front.outputs.extend(inputs)
+            model = model[-1]
+        within = self._scope.declare_local_operator(get_model_alias(type(model)), model)
+        if hasattr(model, "decision_function") and self._container.has_options(model, "raw_scores"):
+            for holder in self._scope, self._container:
+                holder.add_options(id(model), {"raw_scores": True})
+        within.inputs = inputs
+        within.outputs.append(self._scope.declare_local_variable("label", Int64TensorType()))
+        within.outputs.append(self._scope.declare_local_variable("scores", FloatTensorType()))
+        return str(within.outputs[1].full_name)
 
     def _constant(self, values: Any) -> str:
         array, name = np.asarray(values), str(self._scope.get_unique_variable_name("constant"))
@@ -38,26 +60,30 @@ class _Writer:
 
 def converters() -> dict[str, dict[Any, Any]]:
     """Returns the arguments that teach skl2onnx these steps, for one conversion."""
-    from sklearn.preprocessing import FunctionTransformer, SplineTransformer
+    from sklearn.calibration import CalibratedClassifierCV
+    from sklearn.feature_selection import SequentialFeatureSelector
+    from sklearn.impute import MissingIndicator, SimpleImputer
+    from sklearn.preprocessing import Binarizer, FunctionTransformer, KBinsDiscretizer, SplineTransformer
 
+    steps: dict[Any, Any] = {SplineTransformer: _convert_splines, FunctionTransformer: _convert_function}
+    steps |= {SimpleImputer: _convert_imputer, MissingIndicator: _convert_indicator}
+    steps |= {
+        KBinsDiscretizer: _convert_bands,
+        Binarizer: _convert_binarizer,
+        SequentialFeatureSelector: _convert_choice,
+    }
     return {
-        "custom_conversion_functions": {SplineTransformer: _convert_splines, FunctionTransformer: _convert_function},
-        "custom_shape_calculators": {SplineTransformer: _shape_of_splines, FunctionTransformer: _shape_of_function},
+        "custom_conversion_functions": steps | {CalibratedClassifierCV: _convert_calibrated},
+        "custom_shape_calculators": dict.fromkeys(steps, _set_width),
     }
 
 
-def _set_width(operator: Any, width: int) -> None:
+def _set_width(operator: Any) -> None:
     from skl2onnx.common.data_types import FloatTensorType
 
+    step, width = operator.raw_operator, sum(each.type.shape[1] for each in operator.inputs)
+    width = width if hasattr(step, "func") else len(step.get_feature_names_out())
     operator.outputs[0].type = FloatTensorType([None, width])
-
-
-def _shape_of_splines(operator: Any) -> None:
-    _set_width(operator, operator.raw_operator.n_features_out_)
-
-
-def _shape_of_function(operator: Any) -> None:
-    _set_width(operator, sum(each.type.shape[1] for each in operator.inputs))
 
 
 def _joined(w: _Writer, operator: Any) -> str:
@@ -72,6 +98,60 @@ def _convert_function(scope: Any, operator: Any, container: Any) -> None:
         raise ValueError("a FunctionTransformer may apply only np.log1p, np.log, np.sqrt or np.square")
     x = w.op("Add", _joined(w, operator), 1.0) if step.func is np.log1p else _joined(w, operator)
     w.op(known[step.func], *[x] * (2 if step.func is np.square else 1), output=output)
+
+
+def _convert_imputer(scope: Any, operator: Any, container: Any) -> None:
+    w, step = _Writer(scope, container), operator.raw_operator
+    x, fills = _joined(w, operator), step.statistics_.astype(float)
+    kept = np.flatnonzero(~np.isnan(fills))  # it drops a column that had only gaps
+    values = x if len(kept) == len(fills) else w.op("Gather", x, kept, axis=1)
+    parts = [w.op("Imputer", values, imputed_value_floats=fills[kept].tolist(), replaced_value_float=_gap_of(step))]
+    if step.add_indicator and len(step.indicator_.features_):
+        parts.append(_indicators(w, x, step.indicator_))
+    if len(parts) == 1:
+        w.op("Identity", *parts, output=operator.output_full_names[0])
+    else:
+        w.op("Concat", *parts, output=operator.output_full_names[0], axis=1)
+
+
+def _convert_indicator(scope: Any, operator: Any, container: Any) -> None:
+    w = _Writer(scope, container)
+    w.op("Identity", _indicators(w, _joined(w, operator), operator.raw_operator), output=operator.output_full_names[0])
+
+
+def _indicators(w: _Writer, x: str, step: Any) -> str:
+    columns = w.op("Gather", x, step.features_, axis=1)
+    are_gaps = w.op("IsNaN", columns) if np.isnan(_gap_of(step)) else w.op("Equal", columns, _gap_of(step))
+    return w.op("Cast", are_gaps, to=onnx.TensorProto.FLOAT)
+
+
+def _gap_of(step: Any) -> float:
+    return np.nan if pd.isna(step.missing_values) else float(step.missing_values)
+
+
+def _convert_choice(scope: Any, operator: Any, container: Any) -> None:
+    w, columns = _Writer(scope, container), operator.raw_operator.get_support(indices=True)
+    w.op("Gather", _joined(w, operator), columns, output=operator.output_full_names[0], axis=1)
+
+
+def _convert_binarizer(scope: Any, operator: Any, container: Any) -> None:
+    w = _Writer(scope, container)
+    are_above = w.op("Greater", _joined(w, operator), float(operator.raw_operator.threshold))
+    w.op("Cast", are_above, output=operator.output_full_names[0], to=onnx.TensorProto.FLOAT)
+
+
+def _convert_bands(scope: Any, operator: Any, container: Any) -> None:
+    """Each edge that a value reaches moves it on by one band."""
+    w, step, parts = _Writer(scope, container), operator.raw_operator, []
+    x = _joined(w, operator)
+    for column, edges in enumerate(step.bin_edges_):
+        count = len(edges) - 1
+        bands = np.arange(count, dtype=float)[:, None] if step.encode == "ordinal" else np.eye(count)
+        # The last edge is out of reach. It is there for a feature that has only one band.
+        reached = w.op("GreaterOrEqual", w.op("Gather", x, [column], axis=1), [*edges[1:-1], 3e38])
+        moves = np.diff(bands, axis=0, append=bands[-1:])
+        parts.append(w.op("Add", w.op("MatMul", w.op("Cast", reached, to=onnx.TensorProto.FLOAT), moves), bands[0]))
+    w.op("Concat", *parts, output=operator.output_full_names[0], axis=1)
 
 
 def _convert_splines(scope: Any, operator: Any, container: Any) -> None:
@@ -135,40 +215,37 @@ def temper_margin(model: onnx.ModelProto) -> None:
         last = output
 
 
-def interpolate_isotonic(model: onnx.ModelProto) -> None:
-    """Replaces each look-up of the nearest threshold by a sum of ramps. What it leaves unused must be pruned."""
-    graph, nodes = model.graph, []
-    makers = {name: node for node in graph.node for name in node.output}
-    constants = {constant.name: constant for constant in graph.initializer}
+def _convert_calibrated(scope: Any, operator: Any, container: Any) -> None:
+    w, model, (label, risks) = _Writer(scope, container), operator.raw_operator, operator.output_full_names
+    folds = [_calibrated(w, each, w.scores(each.estimator, operator.inputs)) for each in model.calibrated_classifiers_]
+    w.op("Div", w.op("Sum", *folds), float(len(folds)), output=risks)
+    w.op("ArgMax", risks, output=label, op_version=13, axis=1, keepdims=0)
 
-    def constant(name: str, values: Any) -> str:
-        graph.initializer.append(numpy_helper.from_array(np.asarray(values, np.float32), name))
-        return name
 
-    for node in graph.node:
-        nearest = makers.get(node.input[-1]) if node.op_type == "ArrayFeatureExtractor" else None
-        if not nearest or nearest.op_type != "ArgMin":
-            nodes.append(node)
-            continue
-        reshaped, thresholds = makers[makers[nearest.input[0]].input[0]].input
-        clipped = makers[makers[reshaped].input[0]]
-        score = clipped.input[0] if clipped.op_type == "Clip" else reshaped  # the ramps clip it anyway
-        xs, ys = (numpy_helper.to_array(constants[n]).ravel().astype(float) for n in (thresholds, node.input[0]))
-        xs, ys = np.append(xs, xs[-1] + 1), np.append(ys, ys[-1])
-        ys -= _TIES_GO_FIRST * ys * (1 - ys)
-        rising = np.flatnonzero(np.diff(ys)) if ys[0] != ys[-1] else np.array([0])
-        (result,), lengths = node.output, np.maximum(np.diff(xs)[rising], 1e-7)
-        steps = [
-            ("Sub", [constant(result + "_starts", xs[rising])]),
-            ("Div", [constant(result + "_lengths", lengths)]),
-            ("Clip", [constant(result + "_zero", 0), constant(result + "_one", 1)]),
-            ("MatMul", [constant(result + "_gains", np.diff(ys)[rising, None])]),
-            ("Add", [constant(result + "_first", ys[:1])]),
-        ]
-        for kind, others in steps:
-            output = result if kind == "Add" else f"{result}_{kind}"
-            nodes.append(helper.make_node(kind, [score, *others], [output]))
-            score = output
-    copies = [onnx.NodeProto.FromString(node.SerializeToString()) for node in nodes]
-    del graph.node[:]
-    graph.node.extend(copies)
+def _calibrated(w: _Writer, fold: Any, scores: str) -> str:
+    """Returns the probabilities of one fold. Of two classes, only the second has a curve."""
+    is_pair = len(fold.classes) == 2
+    if fold.method == "temperature":
+        beta, are_margins = float(fold.calibrators[0].beta_), hasattr(fold.estimator, "decision_function")
+        logits = scores if are_margins else w.op("Log", w.op("Add", scores, 1e-12))
+        logits = w.op("Mul", w.op("Gather", logits, [1], axis=1), [-1.0, 1.0]) if are_margins and is_pair else logits
+        return w.op("Softmax", w.op("Mul", logits, beta), op_version=13, axis=1)
+    curve = _isotonic if fold.method == "isotonic" else _sigmoid
+    each = [curve(w, c, w.op("Gather", scores, [i + is_pair], axis=1)) for i, c in enumerate(fold.calibrators)]
+    if is_pair:
+        return w.op("Concat", w.op("Sub", 1.0, each[0]), each[0], axis=1)
+    # Where every curve gives 0, the classes get equal shares.
+    return w.op("Normalizer", w.op("Add", w.op("Concat", *each, axis=1), 1e-30), norm="L1")
+
+
+def _sigmoid(w: _Writer, calibrator: Any, score: str) -> str:
+    return w.op("Sigmoid", w.op("Add", w.op("Mul", score, -float(calibrator.a_)), -float(calibrator.b_)))
+
+
+def _isotonic(w: _Writer, calibrator: Any, score: str) -> str:
+    xs, ys = calibrator.X_thresholds_.astype(float), calibrator.y_thresholds_.astype(float)
+    xs, ys = np.append(xs, xs[-1] + 1), np.append(ys, ys[-1])
+    ys -= _TIES_GO_FIRST * ys * (1 - ys)
+    rising = np.flatnonzero(np.diff(ys)) if ys[0] != ys[-1] else np.array([0])
+    ramps = w.op("Div", w.op("Sub", score, xs[rising]), np.maximum(np.diff(xs)[rising], 1e-7))
+    return w.op("Add", w.op("MatMul", w.op("Clip", ramps, 0.0, 1.0), np.diff(ys)[rising, None]), ys[:1])

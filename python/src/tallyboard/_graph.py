@@ -187,22 +187,12 @@ def _as_tree(grid: Grid, records: str, result: str) -> onnx.NodeProto:
 
 
 def name_quotients(model: onnx.ModelProto) -> None:
-    """Replaces two quotients by the operators that they spell out, which a proof can follow.
-
-    A calibrated classifier has 1/(1 + exp(z)), which is a Sigmoid. One that sets each class against the rest
-    divides its probabilities by their sum, which is a Normalizer.
-    """
+    """Replaces the division of probabilities by their sum with a Normalizer, which a proof can follow."""
     graph = model.graph
-    ones = {c.name for c in graph.initializer if np.array_equal(numpy_helper.to_array(c).ravel(), [1])}
     makers = {name: node for node in graph.node for name in node.output}
     for node in [node for node in graph.node if node.op_type == "Div" and node.input[1] in makers]:
         above, below = node.input[0], makers[node.input[1]]
-        power = makers.get(below.input[-1]) if below.op_type == "Add" and below.input[0] in ones else None
-        if above in ones and power and power.op_type == "Exp":
-            opposite = _PREFIX + "minus_" + node.output[0]
-            below.CopyFrom(helper.make_node("Neg", power.input, [opposite]))
-            node.CopyFrom(helper.make_node("Sigmoid", [opposite], node.output))
-        elif below.op_type == "ReduceSum" and below.input[0] == above and node.output[0] == graph.output[-1].name:
+        if below.op_type == "ReduceSum" and below.input[0] == above and node.output[0] == graph.output[-1].name:
             node.CopyFrom(helper.make_node("Normalizer", [above], node.output, domain=_ML, norm="L1"))
     for node in graph.node:  # the same, as skl2onnx writes it for some estimators
         if node.op_type == "LpNormalization" and any(a.name == "p" and a.i == 1 for a in node.attribute):
@@ -361,7 +351,7 @@ def _constant(graph: onnx.GraphProto, name: str, values: Sequence[int]) -> str:
 def serialise(model: onnx.ModelProto, opset: int) -> bytes:
     """Returns the same bytes for the same model every time, so that sending it again takes no more quota."""
     model.graph.name = "model"  # converters draw one at random
-    versions = {"": opset} | {imported.domain: imported.version for imported in model.opset_import}
+    versions = {imported.domain: imported.version for imported in model.opset_import} | {"": opset}
     del model.opset_import[:]
     model.opset_import.extend(helper.make_opsetid(domain, version) for domain, version in sorted(versions.items()))
     return bytes(model.SerializeToString(deterministic=True))

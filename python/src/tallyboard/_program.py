@@ -70,7 +70,10 @@ def output(
         command = [find(), "--json", *arguments]
         env = {"TALLYBOARD_PYTHON": sys.executable, **os.environ}  # which runs a trial where there is no sandbox
         _hide_proxy(command, env)
-        process = subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=subprocess.PIPE, env=env)
+        try:
+            process = subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=subprocess.PIPE, env=env)
+        except (OSError, ValueError) as error:  # such as a title that is too long, or holds a byte of zero
+            raise errors.SetupError(f"cannot run the tallyboard program with these arguments: {error}") from None
         timer = threading.Timer(min(timeout or 0, threading.TIMEOUT_MAX), process.kill)
         with process:
             try:

@@ -117,21 +117,6 @@ def matches(columns: Iterable[Any], names: Iterable[str]) -> dict[str, str]:
     return {column: name for column, name in found.items() if column == name or name not in found}
 
 
-def respelt(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
-    """Returns records whose columns, classes and categories have the challenge's spelling, as a file's would."""
-    truths = [name for target in challenge.targets for name in (target.label, target.event) if name]
-    names = matches(sample.columns, [*challenge.features, *truths])
-    sample = sample.rename(columns=names)
-    if twice := [name for name in sample.columns[sample.columns.duplicated()] if name in names.values()]:
-        raise SetupError(f"two of the sample's columns are named {twice[0]}, apart from case and spaces; remove one")
-    changed = {}
-    for column, known in _named(challenge).items():
-        found = resembled(sample[column].unique(), known) if column in sample else {}
-        if any(text != name for text, name in found.items()):
-            changed[column] = sample[column].astype(object).replace(found)
-    return with_columns(sample, changed)
-
-
 def with_columns(records: pd.DataFrame, columns: Mapping[str, Any]) -> pd.DataFrame:
     """Returns a copy that has these. DataFrame.assign takes names as keywords, and so fails on a column called self."""
     changed = records.copy()
@@ -160,7 +145,6 @@ def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 
 def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     """Returns the records in 32 bits, and in the range of each scale, but not rounded to it."""
-    _require_columns(sample, challenge)
     scales = challenge.raw.get("scales", {}).items()
     return with_columns(
         sample, {n: sample[n].astype("float32").astype(float).clip(s["min"], s["max"]) for n, s in scales}
@@ -168,13 +152,23 @@ def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 
 
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
+    """Returns a table for the program, which reads it as it would a file, and names any cell that it cannot."""
     if challenge.inputs:
         raise SetupError("these patients have named inputs; give the path of a folder that tallyboard.patients made")
     if not challenge.features:
         raise SetupError("these records are too large for a table; give the path of an .npz file or of a folder")
-    _require_columns(sample, challenge)
-    cells = {column: by_name(sample[column], names) for column, names in _named(challenge).items() if column in sample}
-    return with_columns(sample, cells).to_csv(index=False).encode()
+    names = matches(sample.columns, [*challenge.features, *_named(challenge)])
+    sample = sample.rename(columns=names)
+    if missing := [name for name in challenge.features if name not in names.values()]:
+        raise SetupError(f"the sample has no column {missing[0]}; give a DataFrame with each feature of the challenge")
+    if twice := [name for name in sample.columns[sample.columns.duplicated()] if name in names.values()]:
+        raise SetupError(f"two of the sample's columns are named {twice[0]}, apart from case and spaces; remove one")
+    cells = {}
+    for column, known in ((column, known) for column, known in _named(challenge).items() if column in sample):
+        if why := merged(sample[column].dropna(), known):
+            raise SetupError(f"the sample has {column} {why}")
+        cells[column] = by_name(sample[column], known)
+    return with_columns(sample, cells).to_csv(index=False).encode(errors="replace")
 
 
 def _named(challenge: Challenge) -> dict[str, Sequence[str]]:
@@ -201,7 +195,7 @@ def as_read(names: Sequence[str]) -> list[Any]:
             values = [float(name) for name in names]
         except ValueError:
             return list(names)
-    return values if len(set(values)) == len(names) else list(names)
+    return values if len(set(values)) == len(names) and np.isfinite(values).all() else list(names)
 
 
 def merged(values: Iterable[Any], names: Sequence[str]) -> str | None:
@@ -209,7 +203,7 @@ def merged(values: Iterable[Any], names: Sequence[str]) -> str | None:
     spelt: dict[str, list[str]] = {}
     for name in names:
         spelt.setdefault(spelling(as_read([name])[0]), []).append(name)
-    for value in values:
+    for value in values if len(spelt) < len(names) else ():
         if not isinstance(value, str) and len(alike := spelt.get(spelling(value), [])) > 1:
             return f"as numbers, which cannot tell {alike[0]} from {alike[1]}; read that column with dtype=str"
     return None
@@ -234,11 +228,3 @@ def with_gaps(records: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     return with_columns(
         records, {n: records[n].mask(random.random(len(records)) < 0.1) for n in challenge.may_be_missing}
     )
-
-
-def _require_columns(sample: pd.DataFrame, challenge: Challenge) -> None:
-    if missing := [name for name in challenge.features if name not in getattr(sample, "columns", ())]:
-        raise SetupError(f"the sample has no column {missing[0]}; give a DataFrame with each feature of the challenge")
-    for column, names in _named(challenge).items():
-        if column in sample and (why := merged(sample[column].dropna().unique(), names)):
-            raise SetupError(f"the sample has {column} {why}")

@@ -1,14 +1,10 @@
-"""Carries over the two kinds of split that converters lose: on a set of categories, and on a missing value."""
+"""Carries over the splits on a set of categories, which converters lose."""
 
-import copy
 import json
-from collections import defaultdict
 from typing import Any
 
 import numpy as np
 import onnx
-
-from tallyboard._standins import library
 
 # A split on the i-th set is converted as one at the threshold (2^23 + i) times this, which no real split has.
 _MARK = -(2.0**60)
@@ -75,37 +71,6 @@ class Sets:
             nodes.sort(key=lambda node: node["treeids"])
             for name, attribute in lists.items():
                 attribute.CopyFrom(onnx.helper.make_attribute(name, [n[name.removeprefix("nodes_")] for n in nodes]))
-
-
-def keep_missing(fitted: Any, model: onnx.ModelProto) -> None:
-    """Sends a missing value the way that scikit-learn's trees do, at any depth. Their converter always sends it right.
-
-    Each tree of the graph is known by its splits. Equal ones are taken in the order in which they come.
-    """
-    parts: dict[int, Any] = {}
-    copy.deepcopy(fitted, parts)
-    waiting = defaultdict(list)
-    for tree in (part for part in parts.values() if (library(part), type(part).__name__) == ("sklearn", "Tree")):
-        splits = np.flatnonzero(tree.children_left >= 0)
-        waiting[*zip(splits, tree.feature[splits], tree.children_right[splits], strict=True)].append(tree)
-    for ensemble in _ensembles(model) if waiting else []:
-        lists = {a.name.removeprefix("nodes_"): a for a in ensemble.attribute if a.name.startswith("nodes_")}
-        trees, nodes, features, rights = (
-            np.array(lists[name].ints) for name in ("treeids", "nodeids", "featureids", "falsenodeids")
-        )
-        thresholds, lefts = np.array(lists["values"].floats), np.zeros(len(nodes), int)
-        if "missing_value_tracks_true" in lists:
-            lefts[:] = lists["missing_value_tracks_true"].ints
-            ensemble.attribute.remove(lists["missing_value_tracks_true"])
-        inner = np.flatnonzero(np.array(lists["modes"].strings) != b"LEAF")
-        for at in np.split(inner, np.flatnonzero(np.diff(trees[inner])) + 1):
-            alike = waiting[*zip(nodes[at], features[at], rights[at], strict=True)]
-            for tree in alike:
-                if np.allclose(tree.threshold[nodes[at]].clip(max=1e38), thresholds[at].clip(max=1e38), 1e-6, 1e-30):
-                    lefts[at] = tree.missing_go_to_left[nodes[at]]
-                    alike.remove(tree)
-                    break
-        ensemble.attribute.append(onnx.helper.make_attribute("nodes_missing_value_tracks_true", lefts.tolist()))
 
 
 def _ensembles(model: onnx.ModelProto) -> list[onnx.NodeProto]:

@@ -48,6 +48,24 @@ def without_searches(model: Any) -> Any:
     return without_searches(with_last_step(model, last.best_estimator_)) if hasattr(last, "best_estimator_") else model
 
 
+def unwrapped(model: Any) -> Any:
+    """Returns a model whose last step is the one that predicts, where a wrapper only passes on its answers."""
+    last = last_step(model)
+    kind = type(last).__name__
+    if kind in ("RFE", "RFECV"):
+        from sklearn.feature_selection import VarianceThreshold
+        from sklearn.pipeline import make_pipeline
+
+        choice = VarianceThreshold()  # the simplest selector, which keeps each column whose variance is above 0
+        choice.variances_, choice.n_features_in_ = last.support_.astype(float), last.n_features_in_
+        within = make_pipeline(choice, last.estimator_)
+    elif kind in ("FrozenEstimator", "SelfTrainingClassifier", "RANSACRegressor"):
+        within = last.estimator if kind == "FrozenEstimator" else last.estimator_
+    else:
+        return model
+    return unwrapped(without_searches(with_last_step(model, within)))
+
+
 def without_skipped_steps(model: Any) -> Any:
     """Returns a model in which no pipeline, however deep, has a step that is None or "passthrough"."""
     if library(model) != "sklearn" and not hasattr(model, "steps"):
@@ -84,15 +102,15 @@ def first_steps(model: Any) -> list[Any]:
     return [step for within in given_the_records(model) for step in first_steps(within)] or [model]
 
 
-def simplify(model: Any) -> None:
-    """Takes out of a model, which must be a copy, settings that change no prediction but stop the converter."""
-    last = last_step(model)
-    if type(last).__name__ == "VotingClassifier":
-        weights = last._weights_not_none  # without those of the models that were dropped
-        last.flatten_transform, last.weights = False, None if weights is None else np.asarray(weights, float)
-    for each in getattr(last, "calibrated_classifiers_", []):
-        if type(each.estimator).__name__ == "FrozenEstimator":
-            each.estimator = each.estimator.estimator
+def simplified(model: Any) -> Any:
+    """Returns a copy that predicts the same, without the wrappers and settings that would cost it a file or a proof."""
+    parts = parts_of(model)
+    for part in parts:
+        if type(part).__name__ == "_CalibratedClassifier":
+            part.estimator = unwrapped(without_searches(part.estimator))
+        elif type(part).__name__ == "PCA" and part.whiten and hasattr(part, "components_"):
+            part.whiten, part.components_ = False, part.components_ / np.sqrt(part.explained_variance_)[:, None]
+    return parts[0]
 
 
 def one_for_each_target(model: Any) -> list[Any]:
@@ -140,7 +158,7 @@ def predict_numbers(model: Any, records: Any, is_time: bool) -> Any:
     last = last_step(model)
     if is_time and (objective := _objective(last)).startswith("survival:"):
         return np.log(model.predict(records)) * (-1 if objective == "survival:aft" else 1)
-    if getattr(last, "classes_", None) is None:
+    if not hasattr(model, "predict_proba") or getattr(last, "classes_", None) is None:
         return model.predict(records)
     risks = model.predict_proba(records)
     return np.column_stack([each[:, 1] for each in risks]) if isinstance(risks, list) else risks
@@ -151,10 +169,10 @@ def has_only_margins(model: Any) -> bool:
 
 
 def as_classifier(model: Any) -> Any:
-    """Returns a logistic regression in place of a linear classifier whose own converter gives wrong risks, or none.
+    """Returns a logistic regression in place of a linear classifier whose own converter gives another form, or none.
 
-    That of a discriminant analysis doubles the log odds of two classes. A margin, as an SVM's, is no probability, and
-    only its order counts. Large ones would all be a risk of 1, so they are taken as distances from the boundary.
+    A margin, as an SVM's, is no probability, and only its order counts. Large ones would all be a risk of 1, so they
+    are taken as distances from the boundary.
     """
     from sklearn.linear_model import LogisticRegression
 
@@ -162,13 +180,14 @@ def as_classifier(model: Any) -> Any:
         linear = LogisticRegression()
         linear.coef_, linear.intercept_ = _gblinear_weights(model)
         linear.classes_, linear.n_features_in_ = model.classes_, model.n_features_in_
-        return linear
+        return _with_gaps_as_zeros(linear)
     kind, parts, is_margin = type(model).__name__, [model], has_only_margins(model)
     if kind == "OneVsRestClassifier" or (kind == "OneVsOneClassifier" and len(model.classes_) == 2):
         parts = list(model.estimators_)
     is_linear = all(library(part) == "sklearn" and hasattr(part, "coef_") for part in parts)
     is_by_pairs = hasattr(model, "kernel") and len(model.classes_) > 2
-    if not (is_margin and is_linear and not is_by_pairs) and kind != "LinearDiscriminantAnalysis":
+    is_logistic = kind == "SGDClassifier" and model.loss == "log_loss" and len(model.classes_) == 2
+    if not (is_margin and is_linear and not is_by_pairs) and not is_logistic and kind != "LinearDiscriminantAnalysis":
         return model
     rows = [np.atleast_2d(p.coef_.toarray() if hasattr(p.coef_, "toarray") else p.coef_) for p in parts]
     intercepts = np.concatenate([np.resize(p.intercept_, len(own)) for p, own in zip(parts, rows, strict=True)])
@@ -192,7 +211,7 @@ def as_regressor(model: Any) -> Any:
         return _linear(np.array(others) - base, base)
     if _is_gblinear(model):
         rows, intercepts = _gblinear_weights(model)
-        return _linear(rows[0], intercepts[0])
+        return _with_gaps_as_zeros(_linear(rows[0], intercepts[0]))
     if kind in _GENERALISED:
         return _linear(model.coef_, model.intercept_)
     if kind == "GradientBoostingSurvivalAnalysis" and model.loss == "coxph" and not model.dropout_rate:
@@ -220,7 +239,7 @@ def link(model: Any, is_time: bool) -> str | None:
     objective = _objective(model)
     if objective in _LOG_LINK:  # a time needs only the order of the risks, and a proof can follow a sum of trees
         return {"survival:aft": "Neg", "survival:cox": None}.get(objective, "Exp") if is_time else "Exp"
-    if type(model).__name__.startswith("HistGradient") and model.loss in ("poisson", "gamma"):
+    if library(model) == "catboost" and model.get_all_params()["loss_function"].startswith(("Poisson", "Tweedie")):
         return "Exp"
     if type(model).__name__ in _GENERALISED:
         return "Exp" if type(model._base_loss.link).__name__ == "LogLink" else None
@@ -249,6 +268,13 @@ def _gblinear_weights(model: Any) -> tuple[Any, Any]:
     width, saved = model.n_features_in_, json.loads(model.get_booster().save_raw("json"))
     weights = np.reshape(saved["learner"]["gradient_booster"]["model"]["weights"], (width + 1, -1))[:-1].T
     return weights, np.ravel(model.predict(np.zeros((1, width)), output_margin=True, validate_features=False))
+
+
+def _with_gaps_as_zeros(linear: Any) -> Any:
+    from sklearn.impute import SimpleImputer
+    from sklearn.pipeline import make_pipeline
+
+    return make_pipeline(SimpleImputer().fit(np.zeros((1, linear.n_features_in_))), linear)
 
 
 def _without_link(model: Any) -> Any:

@@ -58,6 +58,18 @@ def _narrow(threshold: float) -> float:
     return float(nearest if record <= threshold else np.nextafter(nearest, np.float32(-np.inf)))
 
 
+def as_one_sum(model: onnx.ModelProto) -> None:
+    """Writes a softmax of two classes' trees as the logistic function of one sum. Admission takes no other form."""
+    for node in (node for node in model.graph.node if node.op_type == "TreeEnsembleClassifier"):
+        lists = {attribute.name: attribute for attribute in node.attribute}
+        if lists["post_transform"].s != b"SOFTMAX" or set(lists["class_ids"].ints) != {0, 1}:
+            continue
+        lists["class_weights"].floats[:] = (2 * np.array(lists["class_ids"].ints) - 1) * lists["class_weights"].floats
+        lists["class_ids"].ints[:], lists["post_transform"].s = [0] * len(lists["class_ids"].ints), b"LOGISTIC"
+        if "base_values" in lists:
+            lists["base_values"].floats[:] = [np.diff(np.resize(lists["base_values"].floats, 2)).item()]
+
+
 def keep_ties(model: onnx.ModelProto) -> None:
     """Makes a forest's votes add up exactly. In 32 bits, 10 votes of 1/20 would be over one half."""
     for node in model.graph.node:
@@ -172,7 +184,7 @@ def _features_of_columns(model: onnx.ModelProto) -> dict[str, list[_Column | Non
         given = {attribute.name: np.array(attribute.floats) for attribute in node.attribute}
         if node.op_type in ("Cast", "Identity"):
             tensors[node.output[0]] = columns
-        elif node.op_type in ("Equal", "LabelEncoder", "Sum"):  # no shape is inferred behind an Imputer
+        elif node.op_type in ("Equal", "IsNaN", "LabelEncoder", "Sum"):  # no shape is inferred behind an Imputer
             tensors.setdefault(node.output[0], [None] * len(columns))
         elif node.op_type == "Imputer":
             fills = np.resize(given["imputed_value_floats"], len(columns)).tolist()

@@ -53,6 +53,8 @@ class Challenge:
     epsilon: float | None
     """The privacy budget that all its scores share, or None if they are exact counts."""
     raw: Json = field(repr=False)
+    client: Any = field(default=None, repr=False, compare=False)
+    """The Client that fetched it."""
 
     @property
     def suspended(self) -> str | None:

@@ -99,7 +99,11 @@ func (g *graph) addNodes(nodes []*onnx.Node) {
 		var err error
 		hidden := i >= maxNodes || slices.ContainsFunc(n.Input, isHidden)
 		if domain := canonicalDomain(n.Domain); !hidden {
+			first := len(g.nodes)
 			err = g.addNode(n)
+			for added := first; added < len(g.nodes); added++ {
+				g.nodes[added].Origin = n.OpType
+			}
 		} else if !isErfc(n) {
 			_, err = lookUp(domain, n.OpType, g.opsets[domain])
 		}
@@ -276,7 +280,7 @@ func (g *graph) addNode(source *onnx.Node) error {
 	if n.ensemble != nil { // its lists take several times the memory of its trees
 		checked = &onnx.Node{Domain: domain, OpType: source.OpType, Input: checked.Input, Output: checked.Output}
 	}
-	g.nodes = append(g.nodes, Node{checked, n.ensemble})
+	g.nodes = append(g.nodes, Node{Node: checked, Ensemble: n.ensemble, Origin: source.OpType})
 	return nil
 }
 

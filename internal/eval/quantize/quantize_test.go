@@ -246,6 +246,13 @@ var unprovable = map[string]func(graph) string{
 		whole := g.Op("Cast", []string{g.x}, onnx.Int("to", int64(onnx.DataType_INT64)))
 		return g.Op("Cast", []string{whole}, onnx.Int("to", int64(float)))
 	},
+	"at its Gather node, it takes an index from the record": func(g graph) string {
+		places := g.Op("Cast", []string{g.x}, onnx.Int("to", int64(onnx.DataType_INT64)))
+		return g.op("Flatten", g.op("Gather", g.matrix(3, 0, -0.4, 0.5), places))
+	},
+	"it uses the operator GatherElements": func(g graph) string {
+		return g.Op("GatherElements", []string{g.x, g.Op("Cast", []string{g.x}, onnx.Int("to", int64(onnx.DataType_INT64)))}, onnx.Int("axis", 1))
+	},
 	"too large": func(g graph) string {
 		return g.op("MatMul", g.op("Relu", g.op("MatMul", g.x, g.matrix(2, wave(2<<17)...))), g.matrix(1<<17, wave(2<<17)...))
 	},

@@ -169,8 +169,8 @@ func describeBuild() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		release = info.Main.Version // a tag, or a commit and its date
 	}
-	return fmt.Sprintf("%s, built with %s for %s/%s\nledger rules and receipts: 1 to %d\ninteger models: 1 to %d\nlinks: %d to %d\ndata folders: %d for a member, %d for a hospital",
-		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.IntegerModels.Newest(), version.OldestLink, version.Link, version.MemberData, version.HospitalData)
+	return fmt.Sprintf("%s, built with %s for %s/%s\nledger rules: %d\nreceipts: 1 to %[5]d\ninteger models: 1 to %d\nlinks: %d\ndata folders: %d for a member, %d for a hospital",
+		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.IntegerModels.Newest(), version.Link, version.MemberData, version.HospitalData)
 }
 
 func (a *App) prepare(cmd *cobra.Command, args []string) error {

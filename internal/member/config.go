@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -123,10 +125,13 @@ func (c *Config) readIdentity() (*identity.Key, *identity.Trust, error) {
 	return key, trust, err
 }
 
-// lockFolder makes the data folder if there is none, and keeps other processes out of it.
+// lockFolder makes the data folder if there is none, and keeps other processes out of it. It leaves the mark of its version as it is.
 func (c *Config) lockFolder() (io.Closer, error) {
 	original.Use(c.Key) // it may vote from now on, so no later "member init" may found
-	return version.LockFolder(c.Data, version.MemberData)
+	if err := version.CheckFolder(c.Data, version.MemberData); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return durable.Lock(c.Data)
 }
 
 func (c *Config) openWitness(key *identity.Key, trust *identity.Trust) (*consensus.Witness, error) {

@@ -135,7 +135,7 @@ type member struct {
 
 // run opens the data folder, and runs the member until its life ends.
 func (m *member) run(trust *identity.Trust) error {
-	db, err := recovery.OpenLedger(m.config.Data)
+	db, err := m.openLedger(trust)
 	if err != nil {
 		return err
 	}

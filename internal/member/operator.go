@@ -48,6 +48,9 @@ func Found(c *Config) error {
 	if witness.KnowsOfVotes() {
 		return errors.New(`this member has voted, so the consortium has been founded; start the member with "tallyboard member run"`)
 	}
+	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
+		return err
+	}
 	return recovery.Found(c.Data)
 }
 

@@ -3,37 +3,28 @@ package membercmd
 import (
 	"context"
 	"fmt"
+	"io"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
-	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// memberRules stays because released guides have operators run it after they install.
 func (a *app) memberRules() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "rules VERSION",
-		Short: "Approve a switch to a later version of the ledger's rules; it takes a quorum",
-		Long: `Approve a switch to a later version of the ledger's rules. Members must give the same version and height.
-
-First upgrade this member, and make sure that the hospitals have upgraded: from the switch on, a node
-or a client that is too old stops, and says so. Giving the present version calls off a switch that has not taken effect.`,
-		Args: cobra.ExactArgs(1),
-	}
-	height := cmd.Flags().Uint64("height", 0, "the first block under the new rules (default: the one after the motion passes)")
-	return a.approving(cmd, changePassed, func(_ context.Context, _ *cli.Connection, args []string) ([]*approval, error) {
-		number, err := strconv.ParseUint(args[0], 10, 32)
+	cmd := &cobra.Command{Use: "rules VERSION", Short: "Wait until the members have upgraded the ledger, which takes no approval", Args: cobra.ExactArgs(1), Hidden: true}
+	return a.asMember(cmd, func(ctx context.Context, c *cli.Connection, _ *member.Config, args []string) error {
+		if args[0] != strconv.Itoa(version.Rules) {
+			return fmt.Errorf("this program runs only version %d of the rules; members come to other rules by starting the program that has them", version.Rules)
+		}
+		view, err := c.Consortium(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("%q is not a version; \"tallyboard --version\" lists those that this program knows", args[0])
+			return err
 		}
-		if err := version.CheckRules(uint32(number)); err != nil {
-			return nil, err
-		}
-		motion := &wire.Motion{To: &wire.Motion_SwitchRules{SwitchRules: &wire.RulesSwitch{Version: uint32(number), Height: *height}}}
-		return []*approval{{motion: motion, Name: "rules " + args[0], Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
+		rules := view.At().Rules
+		return a.Print(map[string]uint32{"rules": rules}, func(w io.Writer) { fmt.Fprintf(w, "version %d of the rules is in force\n", rules) })
 	})
 }

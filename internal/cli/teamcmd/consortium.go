@@ -98,7 +98,6 @@ type overview struct {
 	founding
 	Height     uint64    `json:"height"`
 	Rules      uint32    `json:"rules"`                    // their version
-	NextRules  string    `json:"next_rules,omitempty"`     // a switch that has passed, and has not taken effect
 	Key        string    `json:"collective_key,omitempty"` // empty until it has been generated
 	Change     string    `json:"change,omitempty"`         // of roster, under way
 	Hospitals  []string  `json:"hospitals"`
@@ -162,12 +161,8 @@ func readOverview(ctx context.Context, c *cli.Connection) (*overview, error) {
 	if err := errors.Join(directoryErr, agendaErr, reconfigurationErr, keyErr); err != nil {
 		return nil, err
 	}
-	nextRules := ""
-	if next := agenda.NextRules; next.GetVersion() > view.At().Rules { // a switch to the present version calls one off
-		nextRules = fmt.Sprintf("version %d from height %d", next.Version, next.Height)
-	}
 	return &overview{
-		Rules: view.At().Rules, NextRules: nextRules,
+		Rules:    view.At().Rules,
 		founding: foundingOf(c.Trust()), Change: describeReconfiguration(c.Trust().RosterAt(view.At().Roster), reconfiguration), Height: view.At().Height, Key: key,
 		Hospitals: cli.OrEmpty(directory.Hospitals), Challenges: cli.OrEmpty(directory.Challenges),
 		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Decrypting),
@@ -193,9 +188,6 @@ func (o *overview) write(w io.Writer) {
 		fmt.Fprintf(w, "change under way\t%s\n", o.Change)
 	}
 	fmt.Fprintf(w, "height\t%d\nrules\tversion %d\n", o.Height, o.Rules)
-	if o.NextRules != "" {
-		fmt.Fprintf(w, "next rules\t%s; upgrade before then\n", o.NextRules)
-	}
 	fmt.Fprintf(w, "collective key\t%s\n", cmp.Or(o.Key, "still being generated"))
 	fmt.Fprintf(w, "hospitals\t%s\nchallenges\t%s\n", cli.Few(o.Hospitals), cli.Few(o.Challenges))
 	fmt.Fprintf(w, "tallies\t%d submissions and rounds of training, of which %d pending\n", o.Tallies, o.Pending)

@@ -3,6 +3,7 @@
 // [Run] replays every block through the ledger's rules, and must arrive at the checkpoint that a
 // quorum signs today. That shows that the members followed the rules. Since the rules could be
 // wrong, a [Record] then checks what they wrote against the promises, with none of their code.
+// On a ledger that was upgraded, the replay starts from the last state under the earlier rules: see base.go.
 // Last comes the evidence that lies beside the ledger: that of every score, trained model and lie.
 package audit
 
@@ -34,6 +35,8 @@ type Report struct {
 	// scores, jobs and lies whose evidence it had found in order. Neither was fetched again.
 	ResumedAt      uint64 `json:"resumed_at,omitempty"`
 	CheckedEarlier int64  `json:"checked_earlier,omitempty"`
+	// NotReplayed is the blocks of earlier rules whose outcome rests on a quorum's signatures, if there are any.
+	NotReplayed *Gap `json:"not_replayed,omitempty"`
 }
 
 // Check is one thing that was checked. It passed if it has no findings.
@@ -72,10 +75,10 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer a.progress.close()
-	if err := a.begin(); err != nil {
+	if err := a.resume(); err != nil {
 		return nil, err
 	}
-	resumedAt := a.at.Height
+	resumedAt := a.at.GetHeight()
 	asking, cancel := a.limit(ctx)
 	defer cancel()
 	current, err := a.Client.Consortium(asking)
@@ -83,11 +86,20 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	signed := current.At()
-	replay, err := a.replay(ctx, signed)
+	if err := a.begin(ctx); err != nil {
+		return nil, err
+	}
+	replay, err := a.replay(ctx, signed, resumedAt)
 	if err != nil {
 		return nil, err
 	}
 	report := &Report{Height: signed.Height, Time: time.UnixMilli(signed.TimeMs).UTC(), Checks: []Check{replay}, ResumedAt: resumedAt}
+	if gap := a.record.gap; gap.Base > 0 {
+		report.Checks = append(report.Checks, gap.check())
+		if gap.After < gap.Base {
+			report.NotReplayed = &gap
+		}
+	}
 	if len(replay.Findings) > 0 {
 		return report, nil // the rest would be about a state that nobody signed
 	}
@@ -127,17 +139,26 @@ func (a *auditor) limit(ctx context.Context) (context.Context, context.CancelFun
 
 func (a *auditor) view() *ledger.View { return ledger.NewView(a.at, merkle.New(a.store)) }
 
-// begin puts the replay where an earlier audit left it, or else at the genesis.
-func (a *auditor) begin() error {
+// resume puts the replay where an earlier audit left it, if any did.
+func (a *auditor) resume() error {
 	at, record, err := a.progress.loadReplay(a.store)
-	if err != nil {
-		return err
+	if at != nil {
+		a.at, a.record = at, record
 	}
-	if at == nil {
+	return err
+}
+
+// begin puts a replay that has not come so far at the first state from which this program can run a block.
+func (a *auditor) begin(ctx context.Context) error {
+	base := a.Client.Generation().UpToUpgrade().Plan().GetBase()
+	switch {
+	case a.at != nil && (!ledger.IsOld(a.at) || (a.record.gap.Base > 0 && proto.Equal(a.at, base))):
+		return nil
+	case base != nil:
+		return a.crossGap(ctx, base)
+	default:
 		return a.take(ledger.Genesis(a.Trust))
 	}
-	a.at, a.record = at, record
-	return nil
 }
 
 func (a *auditor) take(outcome *ledger.Outcome, err error) error {
@@ -149,7 +170,7 @@ func (a *auditor) take(outcome *ledger.Outcome, err error) error {
 	return a.record.Observe(outcome.Checkpoint, outcome.Writes)
 }
 
-func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, error) {
+func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint, resumedAt uint64) (Check, error) {
 	from, entries, saved := a.at.Height, 0, time.Now()
 	if signed.Height < from {
 		return Check{}, fmt.Errorf("the members are at height %d, and an earlier audit saw %d; %s", signed.Height, from, otherHistory)
@@ -173,13 +194,17 @@ func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, e
 	if broken == nil && a.at.Height > from {
 		err = errors.Join(err, a.progress.saveReplay(a.at, a.store, a.record.Past()))
 	}
-	if err != nil && from > 0 && a.at.Height == from && broken == nil {
+	if err != nil && resumedAt > 0 && a.at.Height == from && broken == nil {
 		err = fmt.Errorf("%w; if the members are in reach, %s", err, otherHistory)
 	}
 	check := Check{Name: "replay", Claim: fmt.Sprintf(
 		"%d blocks with %d entries, run again from the trust file, give exactly the history and the state that a quorum signed", signed.Height, entries)}
 	if from > 0 {
-		check.Claim = fmt.Sprintf("%d more blocks with %d entries, run from where an earlier audit stopped, give exactly the history and the state that a quorum signed", signed.Height-from, entries)
+		start := "where an earlier audit stopped"
+		if from > resumedAt {
+			start = "the upgrade"
+		}
+		check.Claim = fmt.Sprintf("%d more blocks with %d entries, run from %s, give exactly the history and the state that a quorum signed", signed.Height-from, entries, start)
 	}
 	a.at.Generation = signed.Generation // which the certificate's recoveries prove, and no block holds
 	if !proto.Equal(a.at, signed) {

@@ -146,6 +146,10 @@ func (a *auditor) lie(ctx context.Context, lie *wire.Lie) error {
 	if err != nil {
 		return err
 	}
+	if format, changed := a.record.formats[t.Number]; changed && lie.At.GetHeight() <= a.record.gap.Base {
+		t = proto.CloneOf(t)
+		t.ReportFormat = format
+	}
 	terms, err := v.Terms(t)
 	if err != nil {
 		return err

@@ -15,6 +15,8 @@ type Past struct {
 	Bests     map[uint64]bool
 	KeyMakers map[uint32]uint32
 	Sizes     [][2]uint64 // of each roster: the height from which it judged, and its members
+	Gap       Gap
+	Formats   map[uint64]uint32
 
 	Seals, TestSets, Choices, Invitations []string
 }
@@ -22,7 +24,7 @@ type Past struct {
 // Past shares its values with the record, so it lasts until that observes more.
 func (r *Record) Past() *Past {
 	p := &Past{
-		Budgets: map[string]uint64{}, Exact: map[string]bool{}, Standings: r.standings, Bests: r.bests, KeyMakers: r.keyMakers,
+		Budgets: map[string]uint64{}, Exact: map[string]bool{}, Standings: r.standings, Bests: r.bests, KeyMakers: r.keyMakers, Gap: r.gap, Formats: r.formats,
 		Seals: r.seals.Findings, TestSets: r.testSets.Findings, Choices: r.choices.Findings, Invitations: r.invitations.Findings,
 	}
 	for _, size := range r.sizes {
@@ -45,6 +47,8 @@ func ResumeRecord(at *wire.Checkpoint, state []merkle.Write, p *Past) (*Record, 
 	}
 	// To that call everything seemed to happen in one block, so what it found is void.
 	r.seals, r.testSets, r.choices, r.invitations = Check{Findings: p.Seals}, Check{Findings: p.TestSets}, Check{Findings: p.Choices}, Check{Findings: p.Invitations}
+	r.gap = p.Gap
+	maps.Copy(r.formats, p.Formats)
 	maps.Copy(r.standings, p.Standings)
 	maps.Copy(r.bests, p.Bests)
 	maps.Copy(r.keyMakers, p.KeyMakers)

@@ -9,8 +9,8 @@ import (
 
 // A field that is neither would be forgotten by an audit that goes on from an earlier one.
 func TestEveryFieldOfARecordIsInTheStateOrInItsPast(t *testing.T) {
-	inState := []string{"revoked", "roster"}
-	inPast := []string{"allowances", "standings", "bests", "keyMakers", "sizes", "seals", "testSets", "choices", "invitations"}
+	inState := []string{"revoked", "roster", "latestSize"}
+	inPast := []string{"allowances", "standings", "bests", "keyMakers", "sizes", "gap", "formats", "seals", "testSets", "choices", "invitations"}
 	for field := range reflect.TypeFor[Record]().Fields() {
 		isTable := strings.HasPrefix(field.Type.String(), "map[string]*wire.")
 		if !isTable && !slices.Contains(inState, field.Name) && !slices.Contains(inPast, field.Name) {

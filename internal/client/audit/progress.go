@@ -25,7 +25,8 @@ const (
 	replayFile = "replay"
 	// checkedFile has a digest for each piece of evidence that has passed. A crash can lose its last ones, which are then checked again.
 	checkedFile = "checked"
-	// replayFormat must change with anything that a [Record] learns only by watching.
+	// replayFormat must change with anything that a [Record] learns only by watching. An audit of another format begins again,
+	// so it stays while an earlier program's files lack nothing that it could have learnt.
 	replayFormat = 1
 
 	saveEvery    = 10 * time.Minute

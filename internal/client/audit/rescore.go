@@ -26,6 +26,8 @@ func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 			c.find("tally %d is not the submission of tally %d again", t.Number, t.Rescores)
 		case int(t.EarlierRescores) != len(earlier[first.Number]) || slices.ContainsFunc(earlier[first.Number], func(e *wire.Tally) bool { return repeats(t, e) }):
 			c.find("tally %d scores submission %d for a third time, and not over a new cohort", t.Number, first.Number)
+		case r.gap.has(t.Saved) && first.Result != nil && first.Result.At.GetHeight() <= t.Saved.GetHeight() && !repeats(t, first):
+			// Whether it was due goes by bests and cohorts that the state has forgotten.
 		case first.Result == nil || first.Result.At.GetHeight() > t.Saved.GetHeight() ||
 			(len(first.Seal.GetCohort()) >= len(r.panels[t.Panel].GetSeats()) && !r.followsBoard(first)):
 			c.find("tally %d began when submission %d had no score that left a hospital out", t.Number, first.Number)
@@ -73,7 +75,11 @@ func (r *Record) noteProbe(old, t *wire.Tally) {
 }
 
 func (r *Record) hasStood(panel string, cohort []uint32) bool {
-	return slices.ContainsFunc(r.standings[panel], func(stood []uint32) bool { return slices.Equal(stood, cohort) })
+	return holds(r.standings[panel], cohort)
+}
+
+func holds(cohorts [][]uint32, cohort []uint32) bool {
+	return slices.ContainsFunc(cohorts, func(stood []uint32) bool { return slices.Equal(stood, cohort) })
 }
 
 // recordsIn returns how many records a sealed tally covers.

@@ -46,7 +46,8 @@ func (r *Record) budgets(sealed []*wire.Tally) Check {
 			}
 			id, cost := t.Panel+"/"+seat.Hospital, spec.GetRoundCost()
 			spent[id] += cost
-			if spent[id] > r.allowances[id].budget || cost == 0 && !r.allowances[id].exact {
+			isBeyond := spent[id] > r.allowances[id].budget || (cost == 0 && !r.allowances[id].exact)
+			if isBeyond && !r.gap.has(t.Seal.At) { // the state keeps only a hospital's latest limits
 				c.find("tally %d takes more from %s than it ever allowed", t.Number, seat.Hospital)
 			}
 		}

@@ -15,7 +15,10 @@ import (
 
 // untilLastDoubt returns a generation without its last recoveries, as far back as intact folders bear out that those lost nothing.
 func untilLastDoubt(g checkpoint.Generation, trust *identity.Trust) checkpoint.Generation {
-	for g.Plan().GetNothingLost() && checkpoint.IntactFolders(g.Plan()) > identity.Faulty(len(trust.RosterAt(g.Plan().Base.Roster).Members)) {
+	for g.Plan().GetNothingLost() {
+		if plan := g.Plan(); !checkpoint.NeededNoOperator(plan) && checkpoint.IntactFolders(plan) <= identity.Faulty(len(trust.RosterAt(plan.Base.Roster).Members)) {
+			break
+		}
 		g = g[:len(g)-1]
 	}
 	return g

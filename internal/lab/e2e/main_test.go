@@ -39,7 +39,7 @@ func setUpSuite() error {
 	if err != nil {
 		return err
 	}
-	for _, kind := range []string{"plain", "race", "next"} {
+	for _, kind := range []string{"plain", "race"} {
 		folder := filepath.Join(binFolder, kind)
 		if err := errors.Join(os.Mkdir(folder, 0o700), os.Symlink(filepath.Dir(library), filepath.Join(folder, "lib"))); err != nil {
 			return err

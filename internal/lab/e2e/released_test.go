@@ -12,11 +12,10 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/protocol/version"
 )
 
 // These are the commits of the releases.
-const version1, version2 = "821eeec4", "3cb015e8"
+const version1, version2, version3 = "821eeec4", "3cb015e8", "d62c38d0"
 
 // buildReleased builds a release's own programs from the repository's history, and returns the one that people type.
 func buildReleased(t *testing.T, commit string) string {
@@ -45,7 +44,7 @@ type released struct {
 
 func startReleased(t *testing.T, commit string) *released {
 	old := buildReleased(t, commit)
-	s := unpackConsortium(t, "../golden/testdata/consortium-"+map[string]string{version1: "v1", version2: "v2"}[commit])
+	s := unpackConsortium(t, "../golden/testdata/consortium-"+map[string]string{version1: "v1", version2: "v2", version3: "v3"}[commit])
 	s.asOriginals()
 	c := lt.Must(local.Load(filepath.Join(s.dir, "consortium"), old))
 	t.Cleanup(func() { c.Close() })
@@ -80,23 +79,11 @@ func (r *released) train() {
 	r.asOld("train models/job.toml --no-wait")
 }
 
-// upgrade stops some nodes, and then starts them on today's programs.
-func (r *released) upgrade(nodes ...*local.Node) {
+// startOn starts stopped nodes on the programs beside this one.
+func (r *released) startOn(program string, nodes ...*local.Node) {
 	for _, n := range nodes {
-		n.Stop()
-	}
-	for _, n := range nodes {
-		n.Binary = lt.Must(plainBinary())
+		n.Binary = program
 		ok(r.t, n.Start())
-	}
-}
-
-func (r *released) switchRules() {
-	for _, n := range r.Members[:3] {
-		r.shell(fmt.Sprintf("%smember rules %d --config %s", asStoredTeam, version.Rules, n.Config()))
-	}
-	for shown := (struct{ Rules int }{}); shown.Rules != version.Rules; r.pause() {
-		r.ask("consortium show", &shown)
 	}
 }
 
@@ -106,7 +93,7 @@ func (r *released) finish(narrow string, pending []string) {
 	for _, number := range pending {
 		var status struct{ Score struct{ Hospitals []string } }
 		r.ask("status "+number+" --wait", &status)
-		// One of these two was absent, and the other reported before the switch.
+		// One of these two was absent, and the other reported before the upgrade.
 		for _, name := range []string{slices.Min(status.Score.Hospitals), slices.Max(status.Score.Hospitals)} {
 			r.shell(asStoredTeam + "hospital audit " + number + " --config hospitals/" + name + "/hospital.toml")
 		}
@@ -122,49 +109,10 @@ func (r *released) finish(narrow string, pending []string) {
 	r.holdTo(slices.DeleteFunc(r.Online, func(pin pinnedCommand) bool {
 		return !strings.HasPrefix(pin.Command, "status") && !strings.HasPrefix(pin.Command, "hospital audit") // boards have new rows
 	}))
-	r.holdTo([]pinnedCommand{{`audit $(find . -name '*.model' | sed 's/^/--model /')`, []byte(`{"passed": true}`)}, {"consortium show", []byte(`{"lies": []}`)}})
+	r.holdTo([]pinnedCommand{{`audit --progress ../audited $(find . -name '*.model' | sed 's/^/--model /')`, []byte(`{"passed": true}`)}, {"consortium show", []byte(`{"lies": []}`)}})
 	if len(r.Crashes()) > 0 {
 		r.t.Error(<-r.Crashes())
 	}
-}
-
-// Promise 122, between two real releases. Teams keep version 2's program until the switch.
-func TestVersion2UpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
-	takeRoom(t)
-	r := startReleased(t, version2)
-	var sent []string
-	submit := func(team int, arguments string) { sent = append(sent, r.submit(team, arguments)) }
-	awaitScores := func() {
-		for _, number := range sent {
-			r.holdTo([]pinnedCommand{{"status " + number + " --wait", []byte(`{"score": {"inference_proved": true}}`)}})
-		}
-		sent = nil
-	}
-	models := []string{"models/no-age.onnx", "models/no-lactate.onnx", "models/no-pulse.onnx", "models/weak.onnx"}
-	for i, n := range slices.Concat(r.Members[:2], r.Hospitals[3:], r.Members[2:], r.Hospitals[:3]) {
-		submit(1+i/4, models[i%4]+" --challenge triage")
-		if i%4 == 2 { // with noise, a loss and a patient who has withdrawn
-			submit(3, models[i/4]+" --challenge mortality")
-			submit(4, models[i/4]+" --challenge mortality --against models/linear.onnx")
-			awaitScores() // by members and hospitals of both versions
-		}
-		r.upgrade(n)
-	}
-	awaitScores()
-
-	// With one hospital down, work is pending at the switch, and one score is due again.
-	r.Hospitals[0].Stop()
-	submit(4, "models/forest.onnx --challenge triage")
-	narrow := sent[0]
-	awaitScores()
-	submit(3, models[3]+" --challenge mortality")
-	submit(4, models[3]+" --challenge mortality --against models/linear.onnx")
-	r.train()
-	r.switchRules()
-	ok(t, r.Hospitals[0].Start())
-	pending := sent
-	awaitScores()
-	r.finish(narrow, pending)
 }
 
 // O8

@@ -15,13 +15,14 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
-// Promises 122 and 304. A release's own nodes save and half collect each kind of work that it knows, and today's finish it.
+// Promises 122, 304 and 471. A release's own nodes save and half collect each kind of work that it knows, and are killed at different heights. Today's finish it.
 func TestEveryKindOfPendingWorkOutlastsAnUpgrade(t *testing.T) {
 	t.Parallel()
-	for name, commit := range map[string]string{"paused from version 1": version1, "rolling from version 2": version2} {
+	for name, commit := range map[string]string{"from version 1": version1, "from version 2": version2, "from version 3": version3} {
 		t.Run(name, func(t *testing.T) {
 			takeRoom(t)
 			r := startReleased(t, commit)
+			r.tryTheNewProgramAlone(r.Members[0])
 			first, last := r.Hospitals[:5], r.Hospitals[5:]
 			absent := []*local.Node{first[0], last[4]}
 			r.shell("cd consortium; python -B " + lt.Must(filepath.Abs("testdata/released/inputs.py")))
@@ -41,12 +42,16 @@ func TestEveryKindOfPendingWorkOutlastsAnUpgrade(t *testing.T) {
 			r.askAsOld("status "+scanned+" --wait", &before)
 			r.askAsOld("status "+narrow+" --wait", new(any))
 
+			if commit == version3 {
+				r.asOld("audit --progress ../audited")
+			}
+
 			absent[0].Stop()
 			pending = append(pending,
 				r.submit(2, "models/scans-again.onnx"+onScans),
 				r.submit(3, "models/scans-large.onnx"+onScans),
 				r.submit(2, "models/survival.onnx --challenge survival"))
-			if commit == version2 { // these have a patient who has withdrawn
+			if commit != version1 { // these have a patient who has withdrawn
 				pending = append(pending,
 					r.submit(3, "models/weak.onnx --challenge mortality"),
 					r.submit(4, "models/weak.onnx --challenge mortality --against models/linear.onnx"))
@@ -65,18 +70,15 @@ func TestEveryKindOfPendingWorkOutlastsAnUpgrade(t *testing.T) {
 				}
 			}
 
-			running := slices.Concat(r.Members[:2], first[1:], r.Members[2:], last[:4])
-			if commit == version1 {
-				r.upgrade(running...)
-			} else {
-				for _, n := range running {
-					r.upgrade(n)
-				}
-			}
-			r.switchRules()
-			r.upgrade(absent...)
+			// More than f members hold the later block in one case, so the others must fetch its state. Otherwise it is given up.
+			ahead := map[string]int{version1: 1, version2: 2, version3: 1}[commit]
+			invited := r.killUnderLoad("scans", ahead)
+			r.upgradeAmongKills(slices.Concat(first[1:], last[:4]))
+			r.requireInvited("scans", invited)
+			r.startOn(lt.Must(plainBinary()), absent...)
 
 			r.finish(narrow, append(pending, scanned))
+			r.requireOldProgramsToSayUpgrade(scanned)
 			// N5
 			ok(t, os.WriteFile(filepath.Join(r.dir, "bins.json"), lt.Must(json.Marshal(before.Score.Bins)), 0o600))
 			r.ask("submit models/scans.onnx --wait --key teams/team-4.key --bins ../bins.json"+onScans, &again)

@@ -11,12 +11,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -44,10 +46,29 @@ func TestEverySimulatedLedgerMigratesAndGoesOn(t *testing.T) {
 			if !proto.Equal(at, last) {
 				t.Fatalf("it ended at %v, and the stored state is of %v", last, at)
 			}
-			if got := viewAfter(at, store, 50).At(); got.Rules <= at.Rules {
-				t.Errorf("it has come to %v", got)
-			}
+			auditFromBase(t, at, store)
 		})
+	}
+}
+
+func TestEveryStoredLedgerMigratesAndGoesOn(t *testing.T) {
+	eachVersion(t, func(t *testing.T, f Folder, _ *identity.Trust) {
+		at, store := readState(t, f.statePath())
+		auditFromBase(t, at, store)
+	})
+}
+
+// auditFromBase migrates a state, runs on, and requires every check of the audit to pass.
+func auditFromBase(t *testing.T, at *wire.Checkpoint, store *merkle.Memory) {
+	record := lt.Must(audit.NewRecord().AtBase(0, at, store.Values(), slices.Repeat([]int{4}, int(at.Roster))))
+	view := viewAfter(at, store, 50, func(o *ledger.Outcome) { lt.Must(0, record.Observe(o.Checkpoint, o.Writes)) })
+	if view.At().Rules != version.Rules {
+		t.Errorf("it is under version %d of the rules", view.At().Rules)
+	}
+	for _, check := range record.Check() {
+		if len(check.Findings) > 0 {
+			t.Errorf("%s: %v", check.Name, check.Findings)
+		}
 	}
 }
 
@@ -101,7 +122,7 @@ func dropWording(value any) {
 // boards returns those of the folder's ledger once it is migrated, as decoded JSON.
 func (f Folder) boards(t *testing.T) (boards map[string]any) {
 	at, store := readState(t, f.statePath())
-	text := lt.Must(json.Marshal(boardsOf(viewAfter(at, store, 1))))
+	text := lt.Must(json.Marshal(boardsOf(viewAfter(at, store, 1, func(*ledger.Outcome) {}))))
 	lt.Must(0, json.Unmarshal(text, &boards))
 	return boards
 }
@@ -126,10 +147,11 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 }
 
 // viewAfter runs empty blocks on a state. The first follows a recovery, as after an upgrade.
-func viewAfter(at *wire.Checkpoint, store *merkle.Memory, blocks int) *ledger.View {
+func viewAfter(at *wire.Checkpoint, store *merkle.Memory, blocks int, see func(*ledger.Outcome)) *ledger.View {
 	for i := range blocks {
 		outcome := lt.Must(ledger.Apply(store, at, &wire.Block{Height: at.Height + 1, TimeMs: at.TimeMs + 500, Recovered: i == 0}))
 		store.Apply(outcome.Writes)
+		see(outcome)
 		at = outcome.Checkpoint
 	}
 	return ledger.NewView(at, merkle.New(store))

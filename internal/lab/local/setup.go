@@ -55,12 +55,12 @@ func (c *Consortium) Up(ctx context.Context, progress func(step string)) error {
 // setUpFile is in a folder once [Consortium.UpOnce] has taken every step there.
 const setUpFile = "set-up"
 
-// UpOnce is [Consortium.Up] the first time that it gets to the end, and from then on only starts the nodes, under the newest rules.
+// UpOnce is [Consortium.Up] the first time that it gets to the end, and from then on only starts the nodes.
 // Keys may have been revoked since, and challenges withdrawn, so the steps could not be taken again.
 func (c *Consortium) UpOnce(ctx context.Context, progress func(step string)) error {
 	done := filepath.Join(c.Dir, setUpFile)
 	if _, err := os.Stat(done); err != nil {
-		if err := c.upgradeUnfinished(ctx, progress); err != nil {
+		if err := c.upgradeUnfinished(); err != nil {
 			return err
 		}
 		if err := c.Up(ctx, progress); err != nil {
@@ -78,9 +78,6 @@ func (c *Consortium) UpOnce(ctx context.Context, progress func(step string)) err
 	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool {
 		return !slices.ContainsFunc(c.Client.Trust().Latest().Members, func(m *wire.Member) bool { return m.Card.Name == n.Name })
 	})
-	if err := c.switchRules(ctx, progress); err != nil {
-		return err
-	}
 	var starting errgroup.Group
 	for _, n := range c.Hospitals {
 		starting.Go(n.Start)

@@ -97,10 +97,6 @@ func TestEveryPartyCanFollowARestoreThatLostAHandover(t *testing.T) {
 	follow(t, "after-a-disaster.sh", "HANDOVER=1")
 }
 
-func TestASwitchOfRulesCanBeCalledOffASecondTime(t *testing.T) {
-	follow(t, "call-off-twice.sh")
-}
-
 func TestEvidenceStaysIfTheArchiveIsNotMounted(t *testing.T) {
 	follow(t, "archive-not-mounted.sh")
 }

@@ -113,6 +113,8 @@ func (s *Server) Handler() http.Handler {
 	mux.Handle(path, only(handler, isMember))
 	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
 	mux.Handle(wireconnect.RecoveryServiceGetStandingProcedure, handler)
+	mux.Handle(wireconnect.RecoveryServiceGetUpgradeProcedure, handler)
+	mux.Handle(wireconnect.RecoveryServiceGetBaseProcedure, handler)
 	mux.Handle(wireconnect.RecoveryServiceRemindProcedure, handler)
 	mux.Handle(wireconnect.RecoveryServiceIntroduceProcedure, only(handler, s.Recovery.Waiting))
 	path, handler = gathering(wireconnect.NewPeerServiceHandler(peerAPI{s}, options))

@@ -22,15 +22,8 @@ import (
 // Recover returns the plan that this member's operator may sign, and signs it if the request names it.
 func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
 	s := r.survey(ctx, r.Replica.Roster())
-	for _, name := range request.Without {
-		i := slices.IndexFunc(s.roster.Members, func(m *wire.Member) bool { return m.Card.Name == name })
-		if i < 0 {
-			return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "no member is named %.60q", name)
-		}
-		delete(s.standings, s.roster.Members[i].Id)
-	}
-	if s.standings[r.Replica.Self()] == nil || identity.MemberByID(s.roster, r.Replica.Self()) == nil {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this member has no part in that plan; run this at one that is in office, and is not left out")
+	if err := s.leaveOut(request.Without, r.Replica.Key.Public()); err != nil {
+		return nil, err
 	}
 	needed := s.bottleneck()
 	if voters := needed.names(s.canVote); len(voters) >= needed.quorum() {
@@ -44,28 +37,65 @@ func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger has forked, and only one of its histories can be kept")
 	}
 	decided := s.decided(plan)
+	if err := s.takeTerms(plan, decided, request); err != nil {
+		return nil, err
+	}
+	if request.Sign != "" {
+		if err := s.sign(plan, request, r.Replica.Key); err != nil {
+			return nil, err
+		}
+		r.Log.Warn("the operator has signed a plan to recover the ledger", "plan", request.Sign, "height", plan.Base.Height, "without", request.Without)
+		r.Ticket.keep(plan, s.own.Signature)
+	}
+	return s.status(plan, s.own.Recoveries, decided), nil
+}
+
+// leaveOut forgets the members with these names, of which the one with the key must be none.
+func (s *survey) leaveOut(names []string, key []byte) error {
+	for _, name := range names {
+		i := slices.IndexFunc(s.roster.Members, func(m *wire.Member) bool { return m.Card.Name == name })
+		if i < 0 {
+			return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "no member is named %.60q", name)
+		}
+		delete(s.standings, s.roster.Members[i].Id)
+	}
+	if self := identity.MemberByKey(s.roster, key); self == nil || s.standings[self.Id] == nil {
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this member has no part in that plan; run this at one that is in office, and is not left out")
+	}
+	return nil
+}
+
+// takeTerms gives a plan the operator's word that nothing is lost, unless the ledger is known to have come further.
+func (s *survey) takeTerms(plan *wire.RecoveryPlan, decided uint64, request *wire.RecoverRequest) error {
 	if request.NothingLost && decided > plan.Base.Height {
 		knowing := s.names(func(other *wire.Standing) bool { return other.GetDecided() == decided })
-		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d by the word of %s, and these folders end at %d; "+
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d by the word of %s, and these folders end at %d; "+
 			"start a member on a newer folder, or leave out --nothing-lost", decided, list(knowing), plan.Base.Height)
 	}
 	plan.NothingLost = request.NothingLost
-	if request.Sign != "" {
-		if err := r.sign(s, plan, request); err != nil {
-			return nil, err
-		}
-	}
-	status := &wire.RecoveryStatus{Plan: plan, Roster: s.roster, Generation: uint32(len(s.own.Recoveries)) + 1, Decided: decided}
-	status.MayHaveLost = append(slices.Clone(checkpoint.Generation(s.own.Recoveries)), &wire.Recovery{Plan: plan}).MayHaveLost(r.Replica.Faulty())
+	return nil
+}
+
+// status returns what an operator is shown of a plan that would end a generation.
+func (s *survey) status(plan *wire.RecoveryPlan, ending checkpoint.Generation, decided uint64) *wire.RecoveryStatus {
+	status := &wire.RecoveryStatus{Plan: plan, Roster: s.roster, Generation: uint32(len(ending)) + 1, Decided: decided}
+	status.MayHaveLost = append(slices.Clone(ending), &wire.Recovery{Plan: plan}).MayHaveLost(identity.Faulty(len(s.roster.Members)))
 	for _, e := range s.endorsements(plan) {
 		status.Signers = append(status.Signers, e.Member)
 	}
-	return status, nil
+	return status
+}
+
+func (s *survey) checkHeard() error {
+	if heard := s.names(func(other *wire.Standing) bool { return other != nil }); len(heard) < s.quorum() {
+		return fmt.Errorf("only %s can take part, and it takes a quorum of %d; start the others, on empty folders if they have no other", list(heard), s.quorum())
+	}
+	return nil
 }
 
 func (r *Recovery) plan(s *survey) (*wire.RecoveryPlan, error) {
-	if heard := s.names(func(other *wire.Standing) bool { return other != nil }); len(heard) < s.quorum() {
-		return nil, fmt.Errorf("only %s can take part, and it takes a quorum of %d; start the others, on empty folders if they have no other", list(heard), s.quorum())
+	if err := s.checkHeard(); err != nil {
+		return nil, err
 	}
 	if known := r.Membership.Trust().Epoch(); known > s.roster.Epoch {
 		return nil, fmt.Errorf("this member does not hold the same ledger yet as its trust file: it has come to roster %d, and knows of roster %d. "+
@@ -111,7 +141,8 @@ func (s *survey) decided(plan *wire.RecoveryPlan) uint64 {
 	return decided
 }
 
-func (r *Recovery) sign(s *survey, plan *wire.RecoveryPlan, request *wire.RecoverRequest) error {
+// sign puts the key's signature in this member's own standing, if the request names exactly this plan.
+func (s *survey) sign(plan *wire.RecoveryPlan, request *wire.RecoverRequest, key *identity.Key) error {
 	id, absent := checkpoint.PlanID(plan), s.names(func(other *wire.Standing) bool { return other == nil })
 	if slices.ContainsFunc(absent, func(name string) bool { return !slices.Contains(request.Without, name) }) {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "not every member was heard; start the rest, or give up whatever only they hold with --without %s", strings.Join(absent, ","))
@@ -119,9 +150,7 @@ func (r *Recovery) sign(s *survey, plan *wire.RecoveryPlan, request *wire.Recove
 	if !strings.EqualFold(request.Sign, identity.Fingerprint(id)) {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "that is not the plan as this member sees it now; run this without --sign, and compare what it shows with the other operators")
 	}
-	s.own.Plan, s.own.Signature = plan, ed25519.Sign(r.Replica.Key.Signer(), id)
-	r.Log.Warn("the operator has signed a plan to recover the ledger", "plan", identity.Fingerprint(id), "height", plan.Base.Height, "without", absent)
-	r.Ticket.keep(plan, s.own.Signature)
+	s.own.Plan, s.own.Signature = plan, ed25519.Sign(key.Signer(), id)
 	return nil
 }
 

@@ -25,11 +25,13 @@ const (
 )
 
 // beginRebuild records that the disk is old or empty. The next start could no longer tell.
-func (r *Recovery) beginRebuild() error {
-	if r.mustRebuild() {
+func (r *Recovery) beginRebuild() error { return beginRebuildIn(r.Dir) }
+
+func beginRebuildIn(dir string) error {
+	if IsRebuilding(dir) {
 		return nil
 	}
-	return durable.WriteFile(r.path(rebuildFile), nil, 0o600)
+	return durable.WriteFile(filepath.Join(dir, rebuildFile), nil, 0o600)
 }
 
 func (r *Recovery) mustRebuild() bool { return IsRebuilding(r.Dir) }

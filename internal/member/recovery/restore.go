@@ -178,16 +178,20 @@ func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
 			}
 			continue
 		}
-		if err := os.Rename(s.path(restoringDir), s.path(restoredDir)); err != nil {
-			return err
-		}
-		// Or a loss of power could keep half of the old ledger's removal, and not this.
-		if err := durable.SyncDir(s.Dir); err != nil {
+		if err := markRestored(s.Dir); err != nil {
 			return err
 		}
 		return errRestored
 	}
 	return nil
+}
+
+// markRestored leaves the ledger that has been built and synced for the next start.
+func markRestored(dir string) error {
+	if err := os.Rename(filepath.Join(dir, restoringDir), filepath.Join(dir, restoredDir)); err != nil {
+		return err
+	}
+	return durable.SyncDir(dir) // or a loss of power could keep half of the old ledger's removal, and not this
 }
 
 func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapshotKind) error {
@@ -273,6 +277,9 @@ func (s *restoration) fill(db *statedb.DB, at *wire.Checkpoint, checked []*wire.
 	}
 	if reminder := s.reminder.Load(); err == nil && reminder != nil {
 		err = db.Put(s.inGeneration(reminderKey), wire.Encode(reminder))
+	}
+	if err == nil {
+		err = replica.CopyBase(s.Replica.DB, db)
 	}
 	if err == nil && len(s.generation) > 0 {
 		err = consensus.BeginGeneration(db, s.generation)

@@ -2,18 +2,13 @@ package replica
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-// partBytes is the size at which a part of a snapshot is full. Every part but the last must be full,
-// so a liar cannot stall a restore by sending one record at a time.
-const partBytes = 1 << 20
 
 // Snapshot sends the latest state in parts. The first has the checkpoint and no records.
 // It carries no certificate, because a quorum may not exist until the member that asks is back.
@@ -65,7 +60,7 @@ func (w *partWriter) addRecord(key, value []byte) error {
 
 func (w *partWriter) grow(size int) error {
 	w.size += size
-	if w.size < partBytes {
+	if w.size < link.SnapshotPartBytes {
 		return nil
 	}
 	full := w.part
@@ -89,43 +84,9 @@ func (r *Replica) Recent(height uint64) *wire.Checkpoint {
 // Restore fills an empty database with the state at a checkpoint that is known to be true, from the parts
 // that next returns. Each node and record is checked against the checkpoint's root before it is written.
 func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPart, error)) error {
-	for state := merkle.NewCopy(merkle.Hash(at.Root)); !state.Done(); {
-		part, err := next()
-		if err != nil {
-			return fmt.Errorf("the snapshot stopped short: %w", err)
-		}
-		writes, size, err := checkPart(state, part)
-		if err != nil {
-			return err
-		}
-		if size < partBytes && !state.Done() {
-			return errors.New("the snapshot leaves records out")
-		}
-		if err := db.Commit(at.Height, wire.Encode(at), nil, writes); err != nil {
-			return err
-		}
+	err := link.ReadSnapshot(at, next, func(writes []merkle.Write) error { return db.Commit(at.Height, wire.Encode(at), nil, writes) })
+	if err != nil {
+		return err
 	}
 	return setGaps(db, span{Last: markOf(at)})
-}
-
-// checkPart returns the writes that store a part, and its size as the sender counts it.
-func checkPart(state *merkle.Copy, part *wire.SnapshotPart) (writes []merkle.Write, size int, _ error) {
-	if len(part.Keys) != len(part.Values) {
-		return nil, 0, errors.New("the snapshot's keys and values do not pair up")
-	}
-	for _, node := range part.Nodes {
-		write, err := state.AddNode(node)
-		if err != nil {
-			return nil, 0, err
-		}
-		writes, size = append(writes, write), size+len(node)
-	}
-	for i, key := range part.Keys {
-		write, err := state.AddRecord(key, part.Values[i])
-		if err != nil {
-			return nil, 0, err
-		}
-		writes, size = append(writes, write), size+len(key)+len(part.Values[i])
-	}
-	return writes, size, nil
 }

@@ -202,7 +202,7 @@ func peerKey(state *tls.ConnectionState) []byte {
 // certificate wraps the identity key for TLS. Nobody reads anything in it but the key.
 func certificate(key *identity.Key) tls.Certificate {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "tallyboard", SerialNumber: fmt.Sprintf(linkVersions, version.OldestLink, version.Link)},
+		Subject:  pkix.Name{CommonName: "tallyboard", SerialNumber: fmt.Sprintf(linkVersions, version.Link, version.Link)},
 		NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key.Signer())
@@ -212,7 +212,7 @@ func certificate(key *identity.Key) tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signer()}
 }
 
-// linkVersions is how a certificate states the oldest and the newest version of the calls that its holder speaks.
+// linkVersions is how a certificate states the oldest and the newest version of the calls that its holder speaks. Released programs read this form.
 // The handshake is the one thing that every kind of call shares, and it comes before any of them.
 const linkVersions = "links %d to %d"
 
@@ -223,8 +223,8 @@ func checkVersions(name string, theirs *x509.Certificate) error {
 	switch {
 	case oldest > version.Link:
 		return fmt.Errorf("%s takes links of version %d or later, and this program speaks %d; upgrade Tallyboard if other members say the same", name, oldest, version.Link)
-	case newest < version.OldestLink:
-		return fmt.Errorf("%s speaks links of version %d, and this program takes %d or later; ask its operators to upgrade", name, newest, version.OldestLink)
+	case newest < version.Link:
+		return fmt.Errorf("%s speaks links of version %d, and this program speaks %d; ask its operators to upgrade", name, newest, version.Link)
 	}
 	return nil
 }

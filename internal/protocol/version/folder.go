@@ -24,6 +24,12 @@ func MarkFolder(dir string, known uint32) error {
 	return durable.WriteFile(filepath.Join(dir, markFile), fmt.Appendln(nil, known), 0o600)
 }
 
+// IsMarked reports whether a folder has the mark of exactly this version.
+func IsMarked(dir string, known uint32) bool {
+	found, _ := readMark(dir, known)
+	return found == known
+}
+
 const markFile = "VERSION"
 
 // CheckFolder is [MarkFolder] for a command that makes no folder. Its error is [fs.ErrNotExist] if there is no mark.

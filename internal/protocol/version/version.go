@@ -13,11 +13,11 @@ const (
 	// So a quorum has signed it, and a receipt's format changes only when every reader has had time to upgrade.
 	Rules = 4
 
-	// OldestLink to Link are the versions of the calls between parties that this program speaks.
-	OldestLink, Link = 2, 3
+	// Link is the version of the calls between parties. Both ends must have the same.
+	Link = 4
 
 	// MemberData and HospitalData are the layouts of the two kinds of data folder.
-	MemberData, HospitalData = 3, 2
+	MemberData, HospitalData = 4, 2
 )
 
 // TooOld is the error of a program that has met something from a newer one. Nothing is wrong with that thing.

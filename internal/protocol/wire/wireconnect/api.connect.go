@@ -104,6 +104,11 @@ const (
 	// RecoveryServiceGetStandingProcedure is the fully-qualified name of the RecoveryService's
 	// GetStanding RPC.
 	RecoveryServiceGetStandingProcedure = "/tallyboard.v1.RecoveryService/GetStanding"
+	// RecoveryServiceGetUpgradeProcedure is the fully-qualified name of the RecoveryService's
+	// GetUpgrade RPC.
+	RecoveryServiceGetUpgradeProcedure = "/tallyboard.v1.RecoveryService/GetUpgrade"
+	// RecoveryServiceGetBaseProcedure is the fully-qualified name of the RecoveryService's GetBase RPC.
+	RecoveryServiceGetBaseProcedure = "/tallyboard.v1.RecoveryService/GetBase"
 	// RecoveryServiceRecoverProcedure is the fully-qualified name of the RecoveryService's Recover RPC.
 	RecoveryServiceRecoverProcedure = "/tallyboard.v1.RecoveryService/Recover"
 	// RecoveryServicePrepareBackupProcedure is the fully-qualified name of the RecoveryService's
@@ -1017,6 +1022,10 @@ type RecoveryServiceClient interface {
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
 	// GetStanding tells a peer which ledger this member holds, and whether it may vote. A stranger gets the problem alone.
 	GetStanding(context.Context, *wire.Empty) (*wire.Standing, error)
+	// GetUpgrade is GetStanding for anyone, from a member whose ledger has yet to be upgraded. Any other gives only the recoveries and handovers.
+	GetUpgrade(context.Context, *wire.Empty) (*wire.Standing, error)
+	// GetBase gives anyone one part of the last state under earlier rules.
+	GetBase(context.Context, *wire.BaseRequest) (*wire.SnapshotPart, error)
 	// Recover is for this member's own operator. It returns the plan for a recovery, and signs it if asked to.
 	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
 	// PrepareBackup is for this member's own operator. It leaves a consistent copy of the database in the data folder.
@@ -1063,6 +1072,18 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RecoveryServiceGetStandingProcedure,
 			connect.WithSchema(recoveryServiceMethods.ByName("GetStanding")),
+			connect.WithClientOptions(opts...),
+		),
+		getUpgrade: connect.NewClient[wire.Empty, wire.Standing](
+			httpClient,
+			baseURL+RecoveryServiceGetUpgradeProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
+		getBase: connect.NewClient[wire.BaseRequest, wire.SnapshotPart](
+			httpClient,
+			baseURL+RecoveryServiceGetBaseProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetBase")),
 			connect.WithClientOptions(opts...),
 		),
 		recover: connect.NewClient[wire.RecoverRequest, wire.RecoveryStatus](
@@ -1138,6 +1159,8 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type recoveryServiceClient struct {
 	getLastVotes         *connect.Client[wire.Empty, wire.LastVotes]
 	getStanding          *connect.Client[wire.Empty, wire.Standing]
+	getUpgrade           *connect.Client[wire.Empty, wire.Standing]
+	getBase              *connect.Client[wire.BaseRequest, wire.SnapshotPart]
 	recover              *connect.Client[wire.RecoverRequest, wire.RecoveryStatus]
 	prepareBackup        *connect.Client[wire.Empty, wire.Empty]
 	mend                 *connect.Client[wire.Gaps, wire.Empty]
@@ -1163,6 +1186,24 @@ func (c *recoveryServiceClient) GetLastVotes(ctx context.Context, req *wire.Empt
 // GetStanding calls tallyboard.v1.RecoveryService.GetStanding.
 func (c *recoveryServiceClient) GetStanding(ctx context.Context, req *wire.Empty) (*wire.Standing, error) {
 	response, err := c.getStanding.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetUpgrade calls tallyboard.v1.RecoveryService.GetUpgrade.
+func (c *recoveryServiceClient) GetUpgrade(ctx context.Context, req *wire.Empty) (*wire.Standing, error) {
+	response, err := c.getUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBase calls tallyboard.v1.RecoveryService.GetBase.
+func (c *recoveryServiceClient) GetBase(ctx context.Context, req *wire.BaseRequest) (*wire.SnapshotPart, error) {
+	response, err := c.getBase.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1267,6 +1308,10 @@ type RecoveryServiceHandler interface {
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
 	// GetStanding tells a peer which ledger this member holds, and whether it may vote. A stranger gets the problem alone.
 	GetStanding(context.Context, *wire.Empty) (*wire.Standing, error)
+	// GetUpgrade is GetStanding for anyone, from a member whose ledger has yet to be upgraded. Any other gives only the recoveries and handovers.
+	GetUpgrade(context.Context, *wire.Empty) (*wire.Standing, error)
+	// GetBase gives anyone one part of the last state under earlier rules.
+	GetBase(context.Context, *wire.BaseRequest) (*wire.SnapshotPart, error)
 	// Recover is for this member's own operator. It returns the plan for a recovery, and signs it if asked to.
 	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
 	// PrepareBackup is for this member's own operator. It leaves a consistent copy of the database in the data folder.
@@ -1309,6 +1354,18 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServiceGetStandingProcedure,
 		svc.GetStanding,
 		connect.WithSchema(recoveryServiceMethods.ByName("GetStanding")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceGetUpgradeHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceGetUpgradeProcedure,
+		svc.GetUpgrade,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceGetBaseHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceGetBaseProcedure,
+		svc.GetBase,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetBase")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceRecoverHandler := connect.NewUnaryHandlerSimple(
@@ -1383,6 +1440,10 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceGetLastVotesHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetStandingProcedure:
 			recoveryServiceGetStandingHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetUpgradeProcedure:
+			recoveryServiceGetUpgradeHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetBaseProcedure:
+			recoveryServiceGetBaseHandler.ServeHTTP(w, r)
 		case RecoveryServiceRecoverProcedure:
 			recoveryServiceRecoverHandler.ServeHTTP(w, r)
 		case RecoveryServicePrepareBackupProcedure:
@@ -1420,6 +1481,14 @@ func (UnimplementedRecoveryServiceHandler) GetLastVotes(context.Context, *wire.E
 
 func (UnimplementedRecoveryServiceHandler) GetStanding(context.Context, *wire.Empty) (*wire.Standing, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetStanding is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetUpgrade(context.Context, *wire.Empty) (*wire.Standing, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetUpgrade is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetBase(context.Context, *wire.BaseRequest) (*wire.SnapshotPart, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetBase is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
@@ -77,10 +78,6 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", r.site.Name)
 	}
 	hash := t.Seal.Reports[place]
-	kept, err := auditlog.Find(r.cfg.Data, hash)
-	if err != nil {
-		return nil, err
-	}
 	asking, cancel := context.WithTimeout(ctx, site.AskTimeout)
 	defer cancel()
 	blob, err := r.site.Client.Evidence(asking, t.Id, hash)
@@ -92,6 +89,10 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 		return nil, err
 	}
 	set, withdrawn, err := r.enrolledSet(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	report, kept, err := r.open(set, f, blob)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +110,7 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	layout := form.ShapeOf(f.Spec, t)
 	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
 	counts = f.Plaintext(counts, f.Noise(set.NoiseKey(t), counts))
-	if err := checkReport(f, blob, kept, counts); err != nil {
+	if err := checkReport(f, report, kept, counts); err != nil {
 		return nil, err
 	}
 	return &Finding{
@@ -229,35 +230,35 @@ func (r *recounter) load(ctx context.Context, form *form.Form) (*recordset.Set, 
 	return set, nil
 }
 
-// checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,
-// so no audit record can make a false report pass. The audit record's own counts only explain a failure.
-func checkReport(form *form.Form, blob []byte, kept *auditlog.Record, counts []uint64) error {
+// open returns a report's ciphertexts, and how they were made. One with no note is from before version 4, and has that in the data folder's audit log.
+func (r *recounter) open(set *recordset.Set, form *form.Form, blob []byte) (sent tally.SentReport, _ *auditlog.Record, _ error) {
 	report, author, err := identity.Parse[wire.Report](form.Consortium, blob)
-	if err != nil {
-		return err
+	if err == nil {
+		sent, err = form.Sent(report, author)
 	}
-	sent, err := form.Sent(report, author)
 	if err != nil {
-		return err
+		return sent, nil, err
 	}
+	if len(report.Note) == 0 {
+		kept, err := auditlog.Find(r.cfg.Data, wire.Hash(blob))
+		return sent, kept, err
+	}
+	note, err := set.OpenNote(form, report.Note)
+	if err != nil {
+		return sent, nil, fmt.Errorf("%w: %w", ErrNotTrue, err)
+	}
+	return sent, &auditlog.Record{Seed: note.Seed[:], Withdrawn: note.Withdrawn, Apart: true, SplitsSeed: true}, nil
+}
+
+// checkReport returns nil only if a report encrypts exactly counts. A ciphertext has one plaintext,
+// so no note or audit record can make a false report pass.
+func checkReport(form *form.Form, sent tally.SentReport, kept *auditlog.Record, counts []uint64) error {
 	if !kept.Apart {
 		sent.Statement.Apart = 0
 	}
 	sent.Statement.SplitsSeed = kept.SplitsSeed
-	encrypts := func(counts []uint64) bool {
-		return tallyprover.Encrypts(form.Key, sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed))
+	if !tallyprover.Encrypts(form.Key, sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed)) {
+		return fmt.Errorf("%w (another kind of processor can round a close call the other way, and an old report's audit record can be damaged)", ErrNotTrue)
 	}
-	if encrypts(counts) {
-		return nil
-	}
-	if len(kept.Counts) != len(counts) || !encrypts(kept.Counts) {
-		return fmt.Errorf("%w, or its audit record is damaged: the audit record does not open it either", ErrNotTrue)
-	}
-	differing := 0
-	for i := range counts {
-		if counts[i] != kept.Counts[i] {
-			differing++
-		}
-	}
-	return fmt.Errorf("%w: %d of its %d counts differ (another kind of processor can round a close call the other way)", ErrNotTrue, differing, len(counts))
+	return nil
 }

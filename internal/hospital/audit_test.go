@@ -2,7 +2,10 @@ package hospital
 
 import (
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -17,7 +20,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -35,18 +37,13 @@ func enrolled(set *recordset.Set) *form.Form {
 }
 
 // reportOf returns a report that members would accept, whether or not it is true.
-func reportOf(t *testing.T, set *recordset.Set, form *form.Form, counts []uint64) ([]byte, *auditlog.Record) {
+func reportOf(t *testing.T, set *recordset.Set, form *form.Form, counts []uint64) (encrypted []byte, seed [32]byte) {
 	t.Helper()
-	var seed [auditlog.SeedSize]byte
 	rand.Read(seed[:])
-	encrypted, err := set.Encrypt(form, counts, seed)
-	ht.WantError(t, err, "")
-	blob := form.Blob(ht.Key, encrypted, nil, nil)
-	report, author, err := identity.Parse[wire.Report](ht.Consortium, blob)
-	ht.WantError(t, err, "")
-	_, errs := form.Key.CheckReports([]tally.SentReport{lt.Must(form.Sent(report, author))})
+	encrypted = lt.Must(set.Encrypt(form, counts, seed))
+	_, errs := form.Key.CheckReports([]tally.SentReport{lt.Must(form.Sent(&wire.Report{Tally: 1, TallyId: form.Tally.Id, Proved: encrypted}, ht.Key.Public()))})
 	ht.WantError(t, errs[0], "")
-	return blob, &auditlog.Record{Seed: seed[:], Counts: counts}
+	return encrypted, seed
 }
 
 func TestAuditPassesOnlyATrueReport(t *testing.T) {
@@ -67,19 +64,28 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 		t.Fatalf("counted %v, want %v", counts, want)
 	}
 
-	blob, kept := reportOf(t, set, form, counts)
-	ht.WantError(t, checkReport(form, blob, kept, counts), "")
-
-	for want, lie := range map[string][]uint64{
-		"5 of its 10 counts differ": {2, 1, 0, 1, 2, 1, 0, 1, 2, 1},
-		"2 of its 10 counts differ": slices.Concat(matrix, histogram, []uint64{1, 1}), // only the lanes
-	} {
-		blob, kept := reportOf(t, set, form, lie)
-		ht.WantError(t, checkReport(form, blob, kept, counts), want)
-		kept.Counts = counts
-		if err := checkReport(form, blob, kept, counts); !errors.Is(err, ErrNotTrue) {
-			t.Errorf("with the true counts written into its audit record, a false report gave %v", err)
+	audit := func(blob []byte) error {
+		sent, kept, err := r.open(set, form, blob)
+		if err != nil {
+			return err
 		}
+		return checkReport(form, sent, kept, counts)
+	}
+	onlyLanes := slices.Concat(matrix, histogram, []uint64{1, 1})
+	for i, reported := range [][]uint64{counts, {2, 1, 0, 1, 2, 1, 0, 1, 2, 1}, onlyLanes} {
+		encrypted, seed := reportOf(t, set, form, reported)
+		noted, old := form.Blob(ht.Key, encrypted, nil, nil, set.SealNote(form, recordset.Note{Seed: seed})), form.Blob(ht.Key, encrypted, nil, nil, nil)
+		cfg.Data = t.TempDir()
+		ht.WantError(t, audit(old), "restore the file named audit.log")
+		line := fmt.Sprintf("\n%x {\"tally\":1,\"seed\":%q,\"counts\":[1]}", wire.Hash(old), base64.StdEncoding.EncodeToString(seed[:]))
+		lt.Must(0, os.WriteFile(auditlog.Path(cfg.Data), []byte(line), 0o600))
+		for _, blob := range [][]byte{noted, old} {
+			if err := audit(blob); (err == nil) != (i == 0) || errors.Is(err, ErrNotTrue) == (i == 0) {
+				t.Errorf("the report of %v gives %v", reported, err)
+			}
+		}
+		ht.WantError(t, audit(form.Blob(ht.Key, encrypted, nil, nil, []byte("of another's"))), "was not sealed with this key")
+		ht.WantError(t, audit(form.Blob(ht.Key, encrypted, nil, nil, make([]byte, 461))), "note has at most 460 bytes") // as members say too
 	}
 
 	cfg.Challenges[0].Records = ht.WriteFile(t, "records.csv", "x,y\n0.01,well\n0.01,well\n0.81,ill\n-1,well\n")

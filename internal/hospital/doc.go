@@ -18,14 +18,14 @@
 //	recordset    one set of records, ready to be counted and proved
 //	enrolment    which sets are on the ledger, under what policy: the seats
 //	duties       the newest proved statement of what is owed
-//	coordinator  starts a task for each owed report; draws its noise, signs it, logs it and delivers it
+//	coordinator  starts a task for each owed report; draws its noise, signs it and delivers it
 //	fleet        places tasks on the node's machine and on workers on others
 //	worker       takes a task through its steps on one machine, with no key and no link
 //	prover       compiles and proves integer models, in confined processes
 //	workerwire   what those processes say to each other
 //	schedule     which task gets memory and cores next, and the time slots that hide how long a model took
 //	delivery     takes reports to every member, and fetches models
-//	auditlog     keeps on disk what an audit needs
+//	auditlog     reads what earlier versions kept on disk for an audit
 //
 // This area is the only one that holds records. It may import areas host to client, and none of a member's code.
 package hospital

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/coordinator"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
@@ -44,7 +43,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	if err != nil {
 		return err
 	}
-	health := &monitor.Health{Folder: cfg.Data}
+	health := &monitor.Health{Folder: cfg.Data, Witness: s.Witness}
 	stopMonitor, err := monitor.Serve(cfg.Monitor, health, log)
 	if err != nil {
 		return err
@@ -54,11 +53,6 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	outer := ctx
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	kept, err := auditlog.Open(cfg.Data, s.Client.Seen)
-	if err != nil {
-		return err
-	}
-	defer kept.Close()
 	w, err := worker.New(ctx, cfg, log, o.hooks)
 	if err != nil {
 		return unlessEnded(outer, err)
@@ -90,9 +84,9 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	parts.Go(func() { m.Guard(ctx, log, fail) })
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
-		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b, AuditLog: kept,
+		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b,
 			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent,
-			Witness: m.Witness, Recalls: recalls, Log: log, Fail: fail})
+			History: m, Recalls: recalls, Log: log, Fail: fail})
 	})
 	parts.Go(func() {
 		if keeper.Seats.Await(ctx, enrolment.Seats.MayProve) {

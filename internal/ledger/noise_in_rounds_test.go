@@ -22,7 +22,7 @@ func TestALiarThatSendsEveryBoundDoesNotSteerARound(t *testing.T) {
 	number := c.LatestRound(id)
 	form := lt.Must(c.View().Form(c.Tally(number), "h0"))
 	statement := lt.Must(form.Statement())
-	reports := []*wire.ReportRef{c.Keep(number, 0, form.Blob(c.Key("h0"), lt.Must(tallyprover.Report(form.Key, statement, statement.Bounds, nil)), nil, nil))}
+	reports := []*wire.ReportRef{c.Keep(number, 0, form.Blob(c.Key("h0"), lt.Must(tallyprover.Report(form.Key, statement, statement.Bounds, nil)), nil, nil, nil))}
 	for seat := uint32(1); seat < 5; seat++ {
 		reports = append(reports, c.Keep(number, seat, c.Report(number, seat)))
 	}

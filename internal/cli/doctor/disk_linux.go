@@ -21,7 +21,7 @@ var (
 	// A member keeps about 2 MB for each proved score over 40 hospitals, so 10 GB on a deadline's day.
 	// Five such days are ample. It syncs several times in each block.
 	MemberDisk = DiskNeeds{LeastBytes: 1 << 30, AmpleBytes: 50 << 30, SlowSync: 50 * time.Millisecond}
-	// A hospital adds about 1 kB to its audit log for each score.
+	// A hospital keeps only a few small files, and large sets while it runs.
 	HospitalDisk = DiskNeeds{LeastBytes: 64 << 20, AmpleBytes: 1 << 30, SlowSync: 500 * time.Millisecond}
 )
 

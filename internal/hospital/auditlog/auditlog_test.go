@@ -3,12 +3,13 @@ package auditlog
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"reflect"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -18,7 +19,7 @@ import (
 
 func testAuditRecord(tally uint64) ([]byte, Record) {
 	hash := wire.Hash([]byte{byte(tally)})
-	return hash, Record{Tally: tally, Seed: wire.Hash(hash), Counts: []uint64{tally, 0, 1 << 40}}
+	return hash, Record{Seed: wire.Hash(hash), Apart: true, Withdrawn: []int{int(tally), 100}}
 }
 
 func wantAuditRecord(t *testing.T, dir string, tally uint64) {
@@ -29,30 +30,14 @@ func wantAuditRecord(t *testing.T, dir string, tally uint64) {
 	}
 }
 
+// keepAuditRecords appends lines as versions 1 to 3 did.
 func keepAuditRecords(t *testing.T, dir string, tallies ...uint64) {
-	log := lt.Must(Open(dir, nil))
-	defer log.Close()
-	var writers sync.WaitGroup
+	log, _ := os.ReadFile(Path(dir))
 	for _, tally := range tallies {
-		writers.Go(func() {
-			if err := log.Keep(testAuditRecord(tally)); err != nil {
-				t.Error(err)
-			}
-			wantAuditRecord(t, dir, tally)
-		})
+		hash, record := testAuditRecord(tally)
+		log = fmt.Appendf(log, "\n%x %s", hash, lt.Must(json.Marshal(record)))
 	}
-	writers.Wait()
-}
-
-func TestAuditLogIsReadWhileWritten(t *testing.T) {
-	dir := t.TempDir()
-	if _, err := Find(dir, wire.Hash(nil)); !errors.Is(err, errNoAuditRecord) {
-		t.Errorf("an empty folder gave %v", err)
-	}
-	keepAuditRecords(t, dir, 1, 2, 3, 4, 5, 6, 7, 8)
-	if mode := lt.Must(os.Stat(filepath.Join(dir, auditLogFile))).Mode(); mode.Perm() != 0o600 {
-		t.Errorf("the audit log's mode is %v", mode)
-	}
+	lt.Must(0, os.WriteFile(Path(dir), log, 0o600))
 }
 
 // A loss of power can cut the last audit record anywhere, and leave zeros in place of the rest.
@@ -76,15 +61,6 @@ func TestTornAuditRecordCostsNoOther(t *testing.T) {
 			}
 		}
 	}
-}
-
-// F141.
-func TestALogThatIsMovedAwayIsBegunAgain(t *testing.T) {
-	dir := t.TempDir()
-	log := lt.Must(Open(dir, nil))
-	defer log.Close()
-	lt.Must(0, errors.Join(log.Keep(testAuditRecord(1)), os.Rename(Path(dir), Path(dir)+".1"), log.Keep(testAuditRecord(2))))
-	wantAuditRecord(t, dir, 2)
 }
 
 // badSector is a file whose second sector cannot be read.

@@ -32,10 +32,10 @@ type assignment struct {
 	cancel        context.CancelFunc
 	stage         atomic.Int32
 	fetching      atomic.Bool
-	awaitsMembers atomic.Bool                // for its coin, or to send its report
-	lacksShares   atomic.Int32               // of its coin, once it has asked for those twice in vain
-	givenUp       atomic.Int32               // how many of its reports have been
-	logging       atomic.Pointer[time.Time]  // since when its report has been going onto the disk, or nil
+	awaitsMembers atomic.Bool  // for its coin, or to send its report
+	lacksShares   atomic.Int32 // of its coin, once it has asked for those twice in vain
+	givenUp       atomic.Int32 // how many of its reports have been
+	awaitsDisk    atomic.Bool
 	early         atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }
 
@@ -185,10 +185,11 @@ func (a *assignment) isOwed() bool {
 
 func (a *assignment) send(ctx context.Context, report *worker.Report, consent delivery.Consent) error {
 	c := a.coordinator
-	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
-	if err := a.putOnDisk(report, blob); err != nil {
-		// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
-		c.Fail(err)
+	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin, report.Note)
+	a.awaitsDisk.Store(true)
+	err := c.witness(a.askedHeight)
+	a.awaitsDisk.Store(false)
+	if err != nil {
 		return err
 	}
 	a.Reach(worker.Delivering)
@@ -196,19 +197,12 @@ func (a *assignment) send(ctx context.Context, report *worker.Report, consent de
 	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, consent)
 }
 
-// putOnDisk keeps all that must outlast the hospital once a report has left: its audit record, and that the ledger had got so far.
-func (a *assignment) putOnDisk(report *worker.Report, blob []byte) error {
-	const cure = "check that the disk is sound and has room, then restart"
-	c := a.coordinator
-	a.logging.Store(new(time.Now()))
-	defer a.logging.Store(nil)
-	if report.Kept != nil {
-		if err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept); err != nil {
-			return fmt.Errorf("writing to the audit log; %s: %w", cure, err)
-		}
+// witness returns once the hospital will remember, whatever becomes of it, that the ledger had got to a height. No report on what it asked then may leave sooner.
+func (c *coordinator) witness(height uint64) error {
+	err := c.History.Witness(height, c.Log)
+	if err != nil {
+		// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
+		c.Fail(fmt.Errorf("noting how far the ledger has got; check that the disk is sound and has room, then restart: %w", err))
 	}
-	if err := c.Witness(a.askedHeight, c.Log); err != nil {
-		return fmt.Errorf("noting how far the ledger has got; %s: %w", cure, err)
-	}
-	return nil
+	return err
 }

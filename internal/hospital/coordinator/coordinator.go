@@ -1,5 +1,5 @@
 // Package coordinator gives a worker each report that the hospital owes, and does the parts of it that speak for the hospital:
-// it draws the noise, asks for the coin, signs, logs and delivers. It also tells the ledger that the hospital is at work.
+// it draws the noise, asks for the coin, signs and delivers. It also tells the ledger that the hospital is at work.
 package coordinator
 
 import (
@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
@@ -23,7 +22,6 @@ type Parts struct {
 	Site        *site.Site
 	Fleet       *fleet.Fleet
 	Broadcaster *delivery.Broadcaster
-	AuditLog    *auditlog.Log
 	Duties      *wait.Latest[*duties.State]
 	Window      *duties.Window
 	Announced   <-chan duties.Announcement
@@ -32,10 +30,16 @@ type Parts struct {
 	Fail        func(error) // stops the hospital
 	// ConfirmConsent brings the seats within what the operator allows at this moment.
 	ConfirmConsent func()
-	// Witness is the history's: it returns once a height is on disk, in the data folder and outside it.
-	Witness func(height uint64, log *slog.Logger) error
+	History        History
 	// Recalls is for [enrolment.Keeper.AnswerRecalls].
 	Recalls <-chan chan struct{}
+}
+
+// History is what a coordinator needs of a [history.Memory].
+type History interface {
+	// Witness returns once a height is on disk, in the data folder and outside it.
+	Witness(height uint64, log *slog.Logger) error
+	Hangs() bool
 }
 
 type coordinator struct {

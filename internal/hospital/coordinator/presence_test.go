@@ -1,8 +1,8 @@
 package coordinator
 
 import (
+	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
@@ -13,10 +13,12 @@ import (
 func TestAHospitalIsStuckOnlyIfTimeWouldNotHelp(t *testing.T) {
 	type state = func(*assignment)
 	at := func(s worker.Stage) state { return func(a *assignment) { a.Reach(s) } }
-	logging := func(d time.Duration) state {
+	hangs := false
+	writing := func(isHung bool) state {
 		return func(a *assignment) {
 			a.Reach(worker.Running)
-			a.logging.Store(new(time.Now().Add(-d)))
+			a.awaitsDisk.Store(true)
+			hangs = isHung
 		}
 	}
 	fetching := func(a *assignment) { a.fetching.Store(true) }
@@ -39,8 +41,8 @@ func TestAHospitalIsStuckOnlyIfTimeWouldNotHelp(t *testing.T) {
 		"a large model before such a coin":       {[]state{fetching, cutOff}, 0},
 		"a delivery before such a coin":          {[]state{at(worker.Delivering), cutOff}, 0},
 		"such a coin that is no longer owed":     {[]state{at(worker.Waiting), at(worker.Waiting), cutOff}, 0},
-		"a sync":                                 {[]state{logging(-time.Hour)}, 0},
-		"a hung disk":                            {[]state{logging(time.Hour), at(worker.Running)}, 1},
+		"a sync":                                 {[]state{writing(false)}, 0},
+		"a hung disk":                            {[]state{writing(true), at(worker.Running)}, 1},
 	} {
 		c := &coordinator{Parts: Parts{Broadcaster: new(delivery.Broadcaster)}} // which reaches nobody
 		for i, bring := range test.tasks {
@@ -48,6 +50,7 @@ func TestAHospitalIsStuckOnlyIfTimeWouldNotHelp(t *testing.T) {
 			bring(a)
 			c.assigned.Store(uint64(i+1), a)
 		}
+		c.History = fakeHistory{hangs}
 		asked := &duties.State{Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: {}, 2: {}}}
 		if got := c.stuckOn(asked); got != test.want {
 			t.Errorf("%s: it is stuck on %d", name, got)
@@ -79,3 +82,8 @@ func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 		t.Error("it is not stuck while its coin is out of reach")
 	}
 }
+
+type fakeHistory struct{ hangs bool }
+
+func (fakeHistory) Witness(uint64, *slog.Logger) error { return nil }
+func (h fakeHistory) Hangs() bool                      { return h.hangs }

@@ -1,7 +1,6 @@
 package enrolment
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -35,10 +35,7 @@ func (s dutySet) has(duty int) bool { return duty < mostDuties && s[duty/8]&(1<<
 func (s *dutySet) add(duty int)     { s[duty/8] |= 1 << (duty % 8) }
 
 func memoCipher(s *site.Site) cipher.AEAD {
-	key := s.Key.Derive("memo key", s.Trust.ID)
-	block, _ := aes.NewCipher(key[:]) // neither fails with a key of this size
-	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return aead
+	return recordset.Cipher(s.Key.Derive("memo key", s.Trust.ID))
 }
 
 func (m memo) seal(s *site.Site) []byte {

@@ -52,15 +52,21 @@ type withdrawing struct {
 
 	hasBegun atomic.Bool
 	reports  []*worker.Report
+	counts   [][]uint64 // of each score's, with their noise
 }
 
-func (c *withdrawing) Duty() *wire.Duty               { return nil }
-func (c *withdrawing) SuspectsTeam() bool             { return false }
-func (c *withdrawing) RoundSecret() [32]byte          { return [32]byte{1} }
-func (c *withdrawing) Noise(counts []uint64) []uint64 { return c.job.Form.Noise(ht.Key, counts) }
-func (c *withdrawing) Reach(s worker.Stage)           { c.hasBegun.CompareAndSwap(false, s == worker.Running) }
+func (c *withdrawing) Duty() *wire.Duty      { return nil }
+func (c *withdrawing) SuspectsTeam() bool    { return false }
+func (c *withdrawing) RoundSecret() [32]byte { return [32]byte{1} }
+func (c *withdrawing) Reach(s worker.Stage)  { c.hasBegun.CompareAndSwap(false, s == worker.Running) }
 
 func (c *withdrawing) Model(context.Context) ([]byte, error) { return c.file, c.CheckRound() }
+
+func (c *withdrawing) Noise(counts []uint64) []uint64 {
+	noise := c.job.Form.Noise(ht.Key, counts)
+	c.counts = append(c.counts, c.job.Form.Plaintext(counts, noise))
+	return noise
+}
 
 func (c *withdrawing) CheckRound() error {
 	if c.hasBegun.Load() {
@@ -230,22 +236,22 @@ func TestEveryKindOfScoreLeavesOutThoseWhoWithdrawDuringIt(t *testing.T) {
 					c.file, asked.Tally = entry.File, &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: entry.Due(), Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
 					layout := lt.Must(asked.Layout())
 					for i, sent := range c.run(queue) {
-						kept := c.reports[i].Kept
-						if other := seeds[[32]byte(kept.Seed)]; other != nil && other != c {
+						kept, counts := lt.Must(c.job.Set.OpenNote(asked, c.reports[i].Note)), c.counts[i]
+						if other := seeds[kept.Seed]; other != nil && other != c {
 							t.Error("it has another task's seed")
 						}
-						seeds[[32]byte(kept.Seed)] = c
+						seeds[kept.Seed] = c
 						want, sums := layout.Remaining(countsWithout(t, asked, entry, withdrawals[i])), layout.Sums()
 						for j, sum := range sums {
 							at := len(want) - len(sums) + j
 							want[at] += uint64(i+1) * (sum.Steps - layout.Offsets()[at]/layout.Withdrawals)
 						}
-						if got := layout.Remaining(kept.Counts[:len(kept.Counts)-layout.Noised()]); !slices.Equal(got, want) {
+						if got := layout.Remaining(counts[:len(counts)-layout.Noised()]); !slices.Equal(got, want) {
 							t.Errorf("report %d counts %v, and should count %v", i, got, want)
 						}
-						sent.Row.Statement.SplitsSeed = kept.SplitsSeed
-						if !tallyprover.Encrypts(asked.Key, sent.Row.Statement, sent.Row.Bytes, kept.Counts, [32]byte(kept.Seed)) {
-							t.Errorf("the audit log would not open report %d", i)
+						sent.Row.Statement.SplitsSeed = true
+						if !tallyprover.Encrypts(asked.Key, sent.Row.Statement, sent.Row.Bytes, counts, kept.Seed) || !slices.Equal(kept.Withdrawn, withdrawals[i]) {
+							t.Errorf("its note would not open report %d", i)
 						}
 						if strings.HasPrefix(name, "proved") {
 							sent.Model, sent.Features = entry.Proved, lt.Must(inference.ParseEnrolment(form.Schema(spec), patients, c.features))
@@ -310,10 +316,10 @@ func TestAWorkersSeedOpensOnlyWhatItsProofCovers(t *testing.T) {
 	lt.Must(0, loan.Deliver(t.Context(), &worker.Draft{Results: lt.Must(prover.Count(t.Context(), c.job.Set, form, entry.File))}))
 
 	report, statement := c.reports[0], lt.Must(form.Statement())
-	if proved, _ := tallyprover.EncryptApart(form.Key, statement.Context, report.Kept.Counts[:statement.Apart], lent); !bytes.HasPrefix(report.Encrypted, proved) {
+	if proved, _ := tallyprover.EncryptApart(form.Key, statement.Context, c.counts[0][:statement.Apart], lent); !bytes.HasPrefix(report.Encrypted, proved) {
 		t.Error("it cannot make the ciphertexts that it must prove")
 	}
-	if all, _ := tallyprover.EncryptApart(form.Key, statement.Context, report.Kept.Counts, lent); bytes.Contains(report.Encrypted, all[len(all)-64:]) {
+	if all, _ := tallyprover.EncryptApart(form.Key, statement.Context, c.counts[0], lent); bytes.Contains(report.Encrypted, all[len(all)-64:]) {
 		t.Error("it can confirm a guess at the noise and the withdrawals")
 	}
 }

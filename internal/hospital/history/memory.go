@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +40,14 @@ type Memory struct {
 	checked    atomic.Bool
 
 	keptCertificate *wire.Certificate // the one in the folder; after Open, only Guard uses it
-	keeping         sync.Mutex        // held while the file of what was seen is written
-	witnessing      sync.Mutex        // held while the witness is
-	witnessed       atomic.Uint64     // the height that this process last wrote there
+
+	keeping      sync.Mutex // held while the file of what was seen is written
+	syncedHeight uint64     // under keeping: what this process last wrote there
+
+	witnessing      sync.Mutex    // held while the witness is written
+	hasBegunWitness bool          // under witnessing: this process has synced its name, and every write since
+	witnessed       atomic.Uint64 // the height that this process last wrote there
+	hungAt          atomic.Pointer[time.Time]
 	noWitness       sync.Once
 }
 
@@ -53,93 +57,44 @@ func Open(s *site.Site, ownsFolder bool) (*Memory, error) {
 	if err := m.retireAfterFork(); err != nil {
 		return nil, err
 	}
-	witnessed := m.recallCertificate() // first, since a running node may be writing both
+	witness := readWitness(s.Witness) // first, since a running node may be writing both
+	stored, _ := os.ReadFile(filepath.Join(s.Data, certificateFile))
+	m.keptCertificate = decodeCertificate(stored)
+	if heightOf(witness.certificate) > heightOf(m.keptCertificate) {
+		m.keptCertificate = witness.certificate
+	}
+	s.Certificate.Store(m.keptCertificate)
 	if err := s.Client.SyncSeen(m.keptSeen); err != nil {
 		return nil, err
 	}
-	if exists(m.keptSeen) && witnessed > s.Client.Height() && original.Is(s.Data) {
+	reliable := exists(m.keptSeen) && original.Is(s.Data)
+	if reliable && witness.kept > s.Client.Height() {
 		if err := original.Unstamp(s.Data); err != nil {
 			return nil, err
 		}
+		reliable = false
 	}
-	m.recall()
+	if at := witness.certificate.GetCheckpoint(); reliable && at.GetHeight() > s.Client.Height() {
+		s.Client.Remember(link.Seen{Height: at.Height, History: at.History})
+	}
+	if reliable && m.reportedSinceKept() { // a copy's times of change say nothing, and its last report may be of a history that it has left
+		var seen link.Seen
+		seen, reliable = auditlog.SeenAtLastReport(s.Data)
+		s.Client.Remember(seen)
+	}
+	m.height = s.Client.Height()
+	m.checked.Store(reliable)
 	return m, nil
 }
 
-// recall is for a client that has read the folder, and nothing else yet.
-func (m *Memory) recall() {
-	reliable := original.Is(m.site.Data) && exists(m.keptSeen)
-	if reliable && m.reportedSinceKept() { // a copy's times of change say nothing, and its last report may be of a history that it has left
-		var seen link.Seen
-		seen, reliable = m.seenAtLastReport()
-		m.site.Client.Remember(seen)
-	}
-	m.height = m.site.Client.Height()
-	m.checked.Store(reliable)
-}
-
-// seenAtLastReport passes over a torn line only if the log still has all that the file of what was seen covers.
-func (m *Memory) seenAtLastReport() (_ link.Seen, found bool) {
-	if covered, known := m.covered(); known && covered < m.lengthOfLog() {
-		seen, err := auditlog.SeenAfter(m.site.Data, covered)
-		return seen, err == nil
-	}
-	return auditlog.SeenAtLastReport(m.site.Data)
-}
-
-// reportedSinceKept reports whether a report is newer than the file of what was seen, as it can be if the node was killed.
-// The files' times follow a clock that can be set back, but a folder of version 2 has nothing else.
-func (m *Memory) reportedSinceKept() bool {
-	if covered, known := m.covered(); known && covered != m.lengthOfLog() {
-		return true
-	}
-	seen, noSeen := os.Stat(m.keptSeen)
-	reports, noReports := os.Stat(auditlog.Path(m.site.Data))
-	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime())
-}
-
-// coveredFile holds the length that the audit log had when the file of what was seen was last brought up to date.
+// coveredFile says that the file of what was seen covers every report. Versions 1 and 2 wrote that only on a timer.
 const coveredFile = "seen-covers"
 
-func (m *Memory) lengthOfLog() int64 {
-	log, err := os.Stat(auditlog.Path(m.site.Data))
-	if err != nil {
-		return 0
-	}
-	return log.Size()
-}
-
-// covered takes a damaged file for one that covers nothing.
-func (m *Memory) covered() (length int64, known bool) {
-	text, err := os.ReadFile(filepath.Join(m.site.Data, coveredFile))
-	length, _ = strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64)
-	return length, err == nil
-}
-
-func (m *Memory) noteCovered(length int64) error {
-	if covered, known := m.covered(); known && covered == length {
-		return nil
-	}
-	return m.write(fmt.Appendln(nil, length), coveredFile)
-}
-
-// syncSeen takes the lock, since a slower writer would put an older checkpoint back.
-func (m *Memory) syncSeen() error {
-	m.keeping.Lock()
-	defer m.keeping.Unlock()
-	return m.site.Client.SyncSeen(m.keptSeen)
-}
-
-// keepSeen brings that file up to date. If nothing new was seen, only its time changes, and a loss of power may undo that.
-func (m *Memory) keepSeen() error {
-	began, length := time.Now(), m.lengthOfLog()
-	if err := m.syncSeen(); err != nil {
-		return err
-	}
-	if err := m.noteCovered(length); err != nil || !m.reportedSinceKept() {
-		return err
-	}
-	return os.Chtimes(m.keptSeen, began, began)
+// reportedSinceKept reports whether a node of one of those was killed after a report, and before that timer. Its folder has only the files' times to show that.
+func (m *Memory) reportedSinceKept() bool {
+	seen, noSeen := os.Stat(m.keptSeen)
+	reports, noReports := os.Stat(auditlog.Path(m.site.Data))
+	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime()) && !exists(filepath.Join(m.site.Data, coveredFile))
 }
 
 // Check must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
@@ -168,7 +123,7 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 			return err
 		}
 		// A witness that is still ahead is of a history that a recovery gave up.
-		if readCertificate(m.site.Witness).GetCheckpoint().GetHeight() > m.site.Client.Height() {
+		if WitnessedHeight(m.site.Witness) > m.site.Client.Height() {
 			if err := m.forgetWitness(); err != nil {
 				return err
 			}

@@ -1,10 +1,13 @@
 package history
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,78 +18,160 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestAFolderIsReliedOnOnlyIfItsSeenWasKeptAfterItsLastReport(t *testing.T) {
-	dir := t.TempDir()
-	s := &Memory{keptSeen: filepath.Join(dir, "seen"), site: &site.Site{Data: dir, Client: lt.Must(client.New(lt.New(4).Trust, ht.Key, link.Routes{}))}}
-	defer s.site.Close()
-	s.site.Client.Remember(link.Seen{Height: 7, History: []byte{1}})
-	reports, kept, reported := auditlog.Path(dir), time.Now().Add(-2*time.Second), time.Now().Add(-time.Second)
-	err := errors.Join(original.Stamp(dir), s.keepSeen(), os.Chtimes(s.keptSeen, kept, kept), os.WriteFile(reports, nil, 0o600), os.Chtimes(reports, reported, reported))
-	s.recall()
-	if err != nil || s.checked.Load() {
-		t.Errorf("the folder of a node that was killed after a report is relied on; the error is %v", err)
+// A home is a hospital's data folder and its witness, on a ledger.
+type home struct {
+	*lt.Consortium
+	t            *testing.T
+	dir, witness string
+}
+
+func newHome(t *testing.T) *home {
+	return &home{lt.New(4), t, t.TempDir(), filepath.Join(t.TempDir(), "folder", "witness")}
+}
+
+func (h *home) start() *Memory {
+	s := &site.Site{Data: h.dir, Witness: h.witness, Client: lt.Must(client.New(h.Trust, ht.Key, link.Routes{}))}
+	h.t.Cleanup(s.Close)
+	return lt.Must(Open(s, true))
+}
+
+// seeABlock returns its height.
+func (h *home) seeABlock(m *Memory) uint64 {
+	at := h.Block().Checkpoint
+	m.site.Client.Remember(link.Seen{Height: at.Height, History: at.History})
+	m.site.Certificate.Store(h.Certify(at))
+	return at.Height
+}
+
+func (h *home) report(m *Memory) { lt.Must(0, m.Witness(h.seeABlock(m), slog.Default())) }
+
+func TestAKilledNodeOfVersion2RecallsItsLastReport(t *testing.T) {
+	h := newHome(t)
+	seen, earlier := filepath.Join(h.dir, "seen"), time.Now().Add(-time.Hour)
+	const line = "\n03 {\"seen\":\"9 02\"}"
+	lt.Must(0, errors.Join(original.Stamp(h.dir), os.WriteFile(seen, []byte("7 01\n"), 0o600), os.Chtimes(seen, earlier, earlier), os.WriteFile(auditlog.Path(h.dir), []byte(line[:9]), 0o600)))
+	if h.start().IsChecked() {
+		t.Error("a folder whose last report is cut short is relied on")
 	}
-	err = s.keepSeen() // as at a clean stop, with no newer block
-	s.recall()
-	if err != nil || !s.checked.Load() {
-		t.Errorf("the folder of a node that was stopped is not relied on; the error is %v", err)
+	lt.Must(0, os.WriteFile(auditlog.Path(h.dir), []byte(line), 0o600))
+	m := h.start()
+	if m.height != 9 || !m.IsChecked() {
+		t.Errorf("it has seen height %d, and relies on its folder: %t", m.height, m.IsChecked())
+	}
+	// From then on the log counts for nothing, as when it is restored for an audit.
+	lt.Must(0, errors.Join(m.keepSeen(), os.Chtimes(seen, earlier, earlier), os.WriteFile(auditlog.Path(h.dir), nil, 0o600)))
+	if m := h.start(); m.height != 9 || !m.IsChecked() {
+		t.Errorf("it has since seen height %d, and relies on its folder: %t", m.height, m.IsChecked())
 	}
 }
 
-// V9
-func TestAKilledHospitalRecallsItsLastReportThoughTheClockWentBack(t *testing.T) {
-	dir, trust, height := t.TempDir(), lt.New(4).Trust, uint64(7)
-	start := func() *Memory {
-		s := &site.Site{Data: dir, Client: lt.Must(client.New(trust, ht.Key, link.Routes{}))}
-		t.Cleanup(s.Close)
-		return lt.Must(Open(s, true))
+// V9, F303. Heights of one digit and of two take both ways of writing the folder.
+func TestAKilledHospitalRecallsItsLastReportWithoutItsWitness(t *testing.T) {
+	h := newHome(t)
+	lt.Must(0, original.Stamp(h.dir))
+	for m := h.start(); h.At.Height < 12; {
+		h.report(m)
+		without := *h
+		without.witness = filepath.Join(t.TempDir(), "none")
+		if again := without.start(); again.height != h.At.Height || !again.IsChecked() || WitnessedHeight(h.witness) != h.At.Height {
+			t.Fatalf("of height %d, it recalls %d, and relies on its folder: %t", h.At.Height, again.height, again.IsChecked())
+		}
 	}
-	m := start()
-	m.site.Client.Remember(link.Seen{Height: height, History: []byte{1}})
-	reports, earlier := lt.Must(auditlog.Open(dir, func() link.Seen { return link.Seen{Height: height + 2, History: []byte{2}} })), time.Now().Add(-time.Hour)
-	lt.Must(0, errors.Join(original.Stamp(dir), m.keepSeen(), reports.Keep([]byte{3}, auditlog.Record{}), reports.Close(), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
-	if m := start(); m.height != height+2 {
-		t.Errorf("it has seen only height %d", m.height)
-	}
+}
 
-	// F43: a full disk leaves half a line, whose report was never sent.
-	whole := lt.Must(os.ReadFile(auditlog.Path(dir)))
-	lt.Must(0, os.WriteFile(auditlog.Path(dir), append(whole, whole[:20]...), 0o600))
-	m = start()
-	if m.height != height+2 || !m.checked.Load() {
-		t.Errorf("after a torn line it has seen height %d, and relies on its folder: %t", m.height, m.checked.Load())
+// A loss of power keeps either of the two writes, and any part of the witness's. The report left only if both were whole.
+func TestNoLossOfPowerMakesAFolderACopyOrHidesAReport(t *testing.T) {
+	h := newHome(t)
+	m, seen := h.start(), filepath.Join(h.dir, "seen")
+	lt.Must(0, original.Stamp(h.dir))
+	h.report(m)
+	oldSeen, synced := lt.Must(os.ReadFile(seen)), len(lt.Must(os.ReadFile(h.witness)))
+	h.report(m)
+	newSeen, whole := lt.Must(os.ReadFile(seen)), lt.Must(os.ReadFile(h.witness))
+	testified := bytes.LastIndexByte(whole, '\n') // what follows is written once the folder has synced
+	for _, size := range []int{synced, synced + 5, testified - 1, testified, len(whole) - 1, len(whole)} {
+		for _, kept := range [][]byte{newSeen, oldSeen} {
+			torn := append(bytes.Clone(whole[:size]), make([]byte, len(whole)-size)...)
+			lt.Must(0, errors.Join(original.Stamp(h.dir), os.WriteFile(h.witness, torn, 0o600), os.WriteFile(seen, kept, 0o600)))
+			isOld := bytes.Equal(kept, oldSeen)
+			isSnapshot, mayForget := isOld && size == len(whole), isOld && size < testified
+			again := h.start()
+			if again.IsChecked() == isSnapshot || (again.IsChecked() && !mayForget && again.height != h.At.Height) {
+				t.Errorf("with %d bytes of %d, and the old folder (%t), it has seen height %d, and relies on that: %t", size, len(whole), isOld, again.height, again.IsChecked())
+			}
+		}
 	}
-	lt.Must(0, errors.Join(m.keepSeen(), os.Truncate(auditlog.Path(dir), 20), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
-	if start().checked.Load() {
-		t.Error("a folder whose last report is cut short is relied on")
+}
+
+func TestAWitnessThatIsOldLongOrGoneIsBegunAgain(t *testing.T) {
+	h := newHome(t)
+	lt.Must(0, errors.Join(os.Mkdir(filepath.Dir(h.witness), 0o700), os.WriteFile(h.witness, wire.Encode(h.Certify(h.Block().Checkpoint)), 0o600)))
+	if said := readWitness(h.witness); said.kept != h.At.Height || heightOf(said.certificate) != h.At.Height {
+		t.Fatalf("one of version 3 says %v", said)
+	}
+	m := h.start()
+	for _, harm := range []func() error{
+		func() error { return nil },
+		func() error { return os.Truncate(h.witness, longestWitness+1) },
+		func() error { return os.RemoveAll(filepath.Dir(h.witness)) },
+	} {
+		lt.Must(0, harm())
+		h.report(m)
+		if said := readWitness(h.witness); said.kept != h.At.Height || lt.Must(os.Stat(h.witness)).Size() > 4096 {
+			t.Errorf("at height %d it says %d, or is long", h.At.Height, said.kept)
+		}
+	}
+}
+
+// A pipe that nobody reads hangs a write as a disk would. The time that reports have queued for their turn is no part of that.
+func TestOnlyOneWritesOwnTimeMakesADiskHung(t *testing.T) {
+	h := newHome(t)
+	m := h.start()
+	h.report(m)
+	lt.Must(0, errors.Join(os.Remove(h.witness), syscall.Mkfifo(h.witness, 0o600)))
+	m.witnessing.Lock() // as an earlier report's slow write would
+	var reporting sync.WaitGroup
+	reporting.Go(func() { h.report(m) })
+	time.Sleep(50 * time.Millisecond)
+	turn := time.Now()
+	if m.hungAt.Load() != nil {
+		t.Error("a write that has not begun is being timed")
+	}
+	m.witnessing.Unlock()
+	for m.hungAt.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	if at := *m.hungAt.Load(); at.Before(turn.Add(hungAfter)) || at.After(time.Now().Add(hungAfter)) {
+		t.Errorf("it counts as hung after %v", at.Sub(turn))
+	}
+	m.hungAt.Store(&turn)
+	isHung := m.Hangs()
+	defer lt.Must(os.OpenFile(h.witness, os.O_RDWR, 0)).Close()
+	reporting.Wait()
+	if !isHung || m.Hangs() {
+		t.Errorf("it hangs when that time has come: %t, and after the write: %t", isHung, m.Hangs())
 	}
 }
 
 // P80
 func TestAWitnessShowsASnapshotAndKeepsTheProofOfWhatItLacks(t *testing.T) {
-	c, dir, witness := lt.New(4), t.TempDir(), filepath.Join(t.TempDir(), "witness")
-	start := func() *Memory {
-		s := &site.Site{Data: dir, Witness: witness, Client: lt.Must(client.New(c.Trust, ht.Key, link.Routes{}))}
-		t.Cleanup(s.Close)
-		return lt.Must(Open(s, true))
-	}
+	h, snapshot := newHome(t), t.TempDir()
 	seeABlock := func() {
-		m, at := start(), c.Block().Checkpoint
-		m.site.Client.Remember(link.Seen{Height: at.Height, History: at.History})
-		m.site.Certificate.Store(c.Certify(at))
-		lt.Must(0, errors.Join(m.keep(slog.Default()), original.Stamp(dir)))
+		m := h.start()
+		h.seeABlock(m)
+		lt.Must(0, errors.Join(m.keep(slog.Default()), original.Stamp(h.dir)))
 	}
-	snapshot := t.TempDir()
 	seeABlock()
-	lt.Must(0, errors.Join(os.CopyFS(snapshot, os.DirFS(dir)), original.Stamp(snapshot)))
+	lt.Must(0, errors.Join(os.CopyFS(snapshot, os.DirFS(h.dir)), original.Stamp(snapshot)))
 	seeABlock()
-	if !start().checked.Load() {
+	if !h.start().checked.Load() {
 		t.Error("its own folder is not relied on")
 	}
-	for _, dir = range []string{snapshot, t.TempDir()} {
-		if m := start(); m.checked.Load() || m.site.Certificate.Load().GetCheckpoint().GetHeight() != c.At.Height {
+	for _, h.dir = range []string{snapshot, t.TempDir()} {
+		if m := h.start(); m.checked.Load() || heightOf(m.site.Certificate.Load()) != h.At.Height {
 			t.Error("an old or empty folder is relied on, or has no proof of the last block")
 		}
 	}

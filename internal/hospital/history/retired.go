@@ -113,7 +113,7 @@ func (m *Memory) retireAfterFork() error {
 		return err
 	}
 	// Its last report is of the history that it has left.
-	if err := errors.Join(m.noteCovered(m.lengthOfLog()), m.forgetWitness()); err != nil {
+	if err := errors.Join(m.note(nil, coveredFile), m.forgetWitness()); err != nil {
 		return err
 	}
 	return durable.WriteFile(m.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once

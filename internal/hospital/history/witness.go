@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
-	"log/slog"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 
@@ -11,75 +13,85 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A hospital keeps its newest certificate in its data folder, and again outside it, as its witness. That one outlasts a lost
-// folder, and shows a snapshot for what it is. The hospital believes neither of anything else, and the members check them.
+// A hospital's witness is a file outside its data folder. It outlasts a lost folder, and shows a snapshot for what it is.
+// It is a log of testimonies, so that one more takes one sync and can tear no earlier one.
 
-const certificateFile = "certificate"
+// longestWitness is the size at which the log is begun again.
+const longestWitness = 1 << 20
 
-// readCertificate returns nil if the file is missing or damaged.
-func readCertificate(path string) *wire.Certificate {
+// A testimony says how far the hospital has got.
+type testimony struct {
+	// kept is a height that the data folder had synced. A folder that has seen less has gone back.
+	kept uint64
+	// certificate is the newest, or nil. The hospital believes it of nothing but its height and history, and the members check it.
+	certificate *wire.Certificate
+}
+
+// line begins with a break, which ends whatever a crash has torn. With no certificate, the last one stands.
+func (t testimony) line() []byte {
+	text := fmt.Append(nil, t.kept, " ")
+	if t.certificate != nil {
+		text = base64.StdEncoding.AppendEncode(text, wire.Encode(t.certificate))
+	}
+	return fmt.Appendf(nil, "\n%08x %s", crc32.ChecksumIEEE(text), text)
+}
+
+// readWitness passes over damaged lines. Version 3 wrote a bare certificate, after the folder had its height.
+func readWitness(path string) (t testimony) {
 	stored, _ := os.ReadFile(path)
+	t.certificate = decodeCertificate(stored)
+	t.kept = heightOf(t.certificate)
+	for line := range bytes.SplitSeq(stored, []byte("\n")) {
+		sum, text, _ := bytes.Cut(bytes.TrimRight(line, "\x00"), []byte(" "))
+		if len(text) == 0 || string(sum) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) {
+			continue
+		}
+		var encoded string
+		_, _ = fmt.Sscan(string(text), &t.kept, &encoded) // the second may be missing
+		if decoded, _ := base64.StdEncoding.DecodeString(encoded); len(decoded) > 0 {
+			t.certificate = decodeCertificate(decoded)
+		}
+	}
+	return t
+}
+
+// WitnessedHeight returns the newest height that a hospital's witness knows of, or 0.
+func WitnessedHeight(path string) uint64 { return heightOf(readWitness(path).certificate) }
+
+// decodeCertificate returns nil for anything else.
+func decodeCertificate(stored []byte) *wire.Certificate {
 	if certificate, err := wire.Decode[wire.Certificate](stored); err == nil && certificate.Checkpoint != nil {
 		return certificate
 	}
 	return nil
 }
 
-// recallCertificate takes the higher of the two, until the ledger gives a newer. It returns the witness's height.
-func (m *Memory) recallCertificate() (witnessed uint64) {
-	own, witness := readCertificate(filepath.Join(m.site.Data, certificateFile)), readCertificate(m.site.Witness)
-	m.keptCertificate, witnessed = own, witness.GetCheckpoint().GetHeight()
-	if witnessed > own.GetCheckpoint().GetHeight() {
-		m.keptCertificate = witness
+func heightOf(certificate *wire.Certificate) uint64 { return certificate.GetCheckpoint().GetHeight() }
+
+// beginWitness replaces the log, or makes it.
+func beginWitness(path string, t testimony) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
 	}
-	m.site.Certificate.Store(m.keptCertificate)
-	return witnessed
+	return durable.WriteFile(path, t.line(), 0o600)
 }
 
-// keep stores what was seen before the certificate, so that the witness is never ahead of a folder that has lost nothing.
-func (m *Memory) keep(log *slog.Logger) error {
-	newest := m.site.Certificate.Load()
-	if err := m.keepSeen(); err != nil || newest == m.keptCertificate {
-		return err
-	}
-	if err := durable.WriteFile(filepath.Join(m.site.Data, certificateFile), wire.Encode(newest), 0o600); err != nil {
-		return err
-	}
-	m.keptCertificate = newest
-	return m.Witness(newest.GetCheckpoint().GetHeight(), log)
-}
+var errLongWitness = errors.New("the witness is due to be begun again")
 
-// Witness returns once the folder and the witness know of a height at which the ledger has asked for a report.
-// Call it before that report leaves. Reports that wait together share one write.
-func (m *Memory) Witness(height uint64, log *slog.Logger) error {
-	if m.witnessed.Load() >= height {
-		return nil
+// openWitness returns the log, to append to.
+func openWitness(path string) (*os.File, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > longestWitness {
+		return nil, errLongWitness
 	}
-	m.witnessing.Lock()
-	defer m.witnessing.Unlock()
-	if m.witnessed.Load() >= height {
-		return nil
-	}
-	newest := m.site.Certificate.Load()
-	if err := m.syncSeen(); err != nil {
-		return err
-	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(m.site.Witness), 0o700), durable.WriteFile(m.site.Witness, wire.Encode(newest), 0o600)); err != nil {
-		m.noWitness.Do(func() {
-			log.Warn("the witness cannot be written, so a restored snapshot of this hospital's disk could go unnoticed; set witness to a folder on another disk", "error", err)
-		})
-		return nil
-	}
-	m.witnessed.Store(newest.GetCheckpoint().GetHeight())
-	return nil
+	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 }
 
 // forgetWitness is for a hospital that goes over to another history.
 func (m *Memory) forgetWitness() error {
-	if readCertificate(m.site.Witness) == nil {
+	if WitnessedHeight(m.site.Witness) == 0 {
 		return nil
 	}
-	if err := os.Remove(m.site.Witness); err != nil {
+	if err := remove(m.site.Witness); err != nil {
 		return fmt.Errorf("leaving the old history: %w", err)
 	}
 	return nil

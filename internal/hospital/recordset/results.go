@@ -8,7 +8,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
@@ -123,7 +122,7 @@ func (s *Set) Without(form *form.Form, r *Results, withdrawn []int, private bool
 
 // Encrypt returns the ciphertexts and their row proof. counts ends with the noise, if the tally has any.
 // The seed must be fresh and not derived, so that a hospital on an old disk cannot use one twice.
-func (s *Set) Encrypt(form *form.Form, counts []uint64, seed [auditlog.SeedSize]byte) ([]byte, error) {
+func (s *Set) Encrypt(form *form.Form, counts []uint64, seed [32]byte) ([]byte, error) {
 	statement, err := form.Statement()
 	if err != nil {
 		return nil, err

@@ -26,8 +26,7 @@ type Config struct {
 	Key string `toml:"key"`
 	// Trust is the consortium's trust file.
 	Trust string `toml:"trust"`
-	// Data is the folder for what an audit needs. That includes this hospital's own
-	// results in the clear, so guard it like the records.
+	// Data is the folder for what the node must remember. It can hold copies of the records, and earlier versions' results in the clear, so guard it like the records.
 	Data string `toml:"data"`
 	// Witness is a folder for one small file, by which the hospital notices that Data has gone back to a snapshot: see [original.WitnessPath].
 	Witness string `toml:"witness,omitempty"`

@@ -4,9 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 )
 
 // This file makes a report of what a task has computed. Nothing before it knows which patients have withdrawn.
@@ -57,10 +56,9 @@ func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
 	}
 	noise := t.coordinator.(KeyHolder).Noise(counts)
 	t.alterNoise(noise)
-	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: slices.Clone(t.seed[:]), Apart: t.form.Tally.Proof != nil, SplitsSeed: t.form.Tally.Proof != nil,
-		Counts: t.form.Plaintext(counts, noise), Withdrawn: withdrawn}
-	encrypted, err := t.set.Encrypt(&t.form, kept.Counts, t.seed)
-	return &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Withdrawn: withdrawn, Kept: kept}, err
+	encrypted, err := t.set.Encrypt(&t.form, t.form.Plaintext(counts, noise), t.seed)
+	note := t.set.SealNote(&t.form, recordset.Note{Seed: t.seed, Withdrawn: withdrawn})
+	return &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Note: note, Withdrawn: withdrawn}, err
 }
 
 func (t *task) alterNoise(noise []uint64) {

@@ -10,7 +10,7 @@ import (
 )
 
 // train is an attempt at a round of a training job. No code of the team's runs, so it needs no
-// sandbox, and the counts follow from the identity key and the ledger, so it needs no audit record.
+// sandbox, and the counts follow from the identity key and the ledger, so it needs no note for an audit.
 func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 	modelMemory.Release()
 	plan, err := t.form.Plan()

@@ -5,13 +5,12 @@ import (
 	"errors"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A Coordinator is all that one task needs of the rest of the hospital, which keeps the identity key, the audit log and the links
+// A Coordinator is all that one task needs of the rest of the hospital, which keeps the identity key and the links
 // to the members. Its methods are safe for concurrent use, and take and return only plain data. Each is a [KeyHolder] or a [Lender].
 type Coordinator interface {
 	// Model returns the tally's model, checked against its hash on the ledger.
@@ -37,7 +36,7 @@ type KeyHolder interface {
 	Coordinator
 	// Withdrawn returns the places of the records whose patients have withdrawn by now, rising.
 	Withdrawn() []int
-	// Deliver signs a report, logs it and sends it. It returns once the ledger no longer asks for it, or the members refuse it,
+	// Deliver signs a report and sends it. It returns once the ledger no longer asks for it, or the members refuse it,
 	// or with [ErrWithdrawal] or [ErrLineDown].
 	Deliver(ctx context.Context, report *Report) error
 	// Noise draws the noise for the true counts. It is empty if the tally has none.
@@ -66,11 +65,11 @@ type Draft struct {
 
 // A Report is a task's result, before it is signed.
 type Report struct {
-	Encrypted []byte           // the ciphertexts and their row proof
-	Inference []byte           // the proof of inference, if one is due
-	Coin      *wire.Coin       // that picked its sample, if it has one
-	Withdrawn []int            // the places of the records that it leaves out
-	Kept      *auditlog.Record // nil for a round of training
+	Encrypted []byte     // the ciphertexts and their row proof
+	Inference []byte     // the proof of inference, if one is due
+	Coin      *wire.Coin // that picked its sample, if it has one
+	Note      []byte     // a sealed [recordset.Note]; nil for a round of training
+	Withdrawn []int      // the places of the records that it leaves out
 }
 
 // A Stage is how far a task has come.

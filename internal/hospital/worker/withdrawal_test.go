@@ -33,6 +33,7 @@ type withdrawing struct {
 	fetches   int
 	withdrawn []int
 	reports   []*Report
+	counts    [][]uint64 // of each
 	form      *form.Form
 	stopped   error // why the first report goes no further
 }
@@ -45,8 +46,12 @@ func (c *withdrawing) Model(context.Context) ([]byte, error) {
 	return c.file, nil
 }
 
-func (c *withdrawing) Withdrawn() []int               { return c.withdrawn }
-func (c *withdrawing) Noise(counts []uint64) []uint64 { return c.form.Noise(ht.Key, counts) }
+func (c *withdrawing) Withdrawn() []int { return c.withdrawn }
+
+func (c *withdrawing) Noise(counts []uint64) []uint64 {
+	c.counts = append(c.counts, counts)
+	return c.form.Noise(ht.Key, counts)
+}
 
 func (c *withdrawing) Deliver(_ context.Context, report *Report) error {
 	c.reports, c.withdrawn = append(c.reports, report), []int{0, 2}
@@ -93,7 +98,7 @@ func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 	w := lt.Must(New(t.Context(), new(settings.Config), slog.New(slog.NewTextHandler(t.Output(), nil)), Hooks{}))
 	defer w.Close()
 
-	var lastSeed []byte
+	var lastSeed [32]byte
 	for due, file := range map[*wire.ProofDue][]byte{entry.Due(): entry.File, nil: b.Model().Bytes()} {
 		submission := &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(file), Bins: entry.Bins})}
 		form := form.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}
@@ -109,7 +114,7 @@ func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 		}
 		for i, r := range c.reports {
 			var remaining uint64
-			for _, count := range lt.Must(form.Layout()).Remaining(r.Kept.Counts[:len(r.Kept.Counts)-lt.Must(form.Layout()).Noised()]) {
+			for _, count := range lt.Must(form.Layout()).Remaining(c.counts[i]) {
 				remaining += count
 			}
 			report := &wire.Report{TallyId: form.Tally.Id, NoiseWidth: 63, Proved: r.Encrypted, Inference: r.Inference}
@@ -122,10 +127,11 @@ func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 				t.Errorf("report %d counts %d records, or has a new proof of inference, or fails: %v", i, remaining, errs[0])
 			}
 		}
-		if bytes.Equal(c.reports[0].Kept.Seed, lastSeed) {
+		seed := lt.Must(set.OpenNote(&form, c.reports[0].Note)).Seed
+		if seed == lastSeed {
 			t.Error("a second task has the first one's seed")
 		}
-		lastSeed = c.reports[0].Kept.Seed
+		lastSeed = seed
 		pairs = append(pairs, c.reports)
 	}
 	return pairs

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -26,6 +28,8 @@ var errStarting = errors.New("starting")
 type Health struct {
 	// Folder is the node's data folder, which it must have locked.
 	Folder string
+	// Witness, if set, is a file outside it that the node's work waits for.
+	Witness string
 
 	probing      singleflight.Group // so that a hung disk holds one thread, however many probes come
 	ready, whole atomic.Pointer[func(context.Context) error]
@@ -63,15 +67,33 @@ func (h *Health) probe(w http.ResponseWriter, r *http.Request, state string, jud
 	fmt.Fprintln(w, state)
 }
 
-// checkDisk writes, since a node that is idle or reads from memory would not notice that it cannot.
+// checkDisk writes, since a node that is idle or reads from memory would not notice that it cannot. It tries both disks at once.
 func (h *Health) checkDisk(ctx context.Context) error {
-	_, err := wait.Shared(ctx, &h.probing, "", func() (struct{}, error) { return struct{}{}, durable.Probe(h.Folder) })
-	switch {
-	case err == nil:
-		return nil
-	case ctx.Err() != nil:
-		return fmt.Errorf("its disk hangs: a write under %s has taken over %v", h.Folder, readyTimeout)
-	default:
-		return fmt.Errorf("its disk fails: %w", err)
+	var disks errgroup.Group
+	try := func(path string, write func(string) error) {
+		disks.Go(func() error {
+			_, err := wait.Shared(ctx, &h.probing, path, func() (struct{}, error) { return struct{}{}, write(path) })
+			switch {
+			case err == nil:
+				return nil
+			case ctx.Err() != nil:
+				return fmt.Errorf("its disk hangs: a write to %s has taken over %v", path, readyTimeout)
+			default:
+				return fmt.Errorf("its disk fails: %w", err)
+			}
+		})
 	}
+	try(h.Folder, durable.Probe)
+	if h.Witness != "" {
+		try(h.Witness, touch)
+	}
+	return disks.Wait()
+}
+
+// touch changes and syncs only a file's times. It matters only if it hangs: a witness that is missing or refuses a write holds no work up.
+func touch(path string) error {
+	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+		_ = errors.Join(os.Chtimes(path, time.Time{}, time.Now()), file.Sync(), file.Close())
+	}
+	return nil
 }

@@ -8,15 +8,19 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -143,29 +147,26 @@ func TestAHospitalOnAnOldOrEmptyDiskIsCountedOnce(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	victim, last, backup := c.Hospitals[0], c.Hospitals[4], filepath.Join(c.Dir, "backup")
-	c.scoreOver(5, c.submit(k.linear(0)))
+	sent := []submission{c.submit(k.linear(0))}
+	c.scoreOver(5, sent...)
 	ok(t, os.CopyFS(backup, os.DirFS(victim.Data())))
 	enrolled := c.enrolmentOf(k, victim)
 
-	seeds := seedsOf(victim)
 	for round, disk := range []string{backup, t.TempDir()} {
 		// It reports, and loses its disk while the tally is still pending.
 		last.Pause()
 		s := c.submit(k.linear(1 + 2*round))
 		c.awaitReports(c.Members, s, 4)
 		victim.Kill()
-		seeds = append(seeds, seedsOf(victim)...)
 		ok(t, os.RemoveAll(victim.Data()))
 		ok(t, os.CopyFS(victim.Data(), os.DirFS(disk)))
-		restored := len(seedsOf(victim))
 		c.restart(victim)
 		last.Resume()
-		c.scoreOver(5, s, c.submit(k.linear(2+2*round)))
-
-		fresh := seedsOf(victim)[restored:]
-		if len(fresh) == 0 || slices.ContainsFunc(fresh, func(seed string) bool { return slices.Contains(seeds, seed) }) {
-			t.Fatalf("round %d: its new seeds are %v, after %v", round, fresh, seeds)
-		}
+		sent = append(sent, s, c.submit(k.linear(2+2*round)))
+		c.scoreOver(5, sent[len(sent)-2:]...)
+	}
+	if seeds := c.seedsOf(k, victim, sent); len(seeds) != len(sent) {
+		t.Errorf("%d reports have %d seeds", len(sent), len(seeds))
 	}
 	if now := c.enrolmentOf(k, victim); !bytes.Equal(wire.Encode(now), wire.Encode(enrolled)) {
 		t.Errorf("its enrolment went from %v to %v", enrolled, now)
@@ -190,7 +191,7 @@ func TestAHospitalWhoseRecordsChangedRefusesToReport(t *testing.T) {
 	s := c.submit(k.linear(0))
 	c.awaitReports(c.Members, s, 4)
 	time.Sleep(watchFor)
-	if reports, _ := c.onDisk(c.Members[0], s); reports != 4 || len(seedsOf(victim)) > 0 {
+	if reports, _ := c.onDisk(c.Members[0], s); reports != 4 {
 		t.Fatalf("it reported: a member holds %d reports", reports)
 	}
 
@@ -201,10 +202,20 @@ func TestAHospitalWhoseRecordsChangedRefusesToReport(t *testing.T) {
 	}
 }
 
-// seedsOf returns the seed of each report in a hospital's audit log.
-func seedsOf(hospital *local.Node) []string {
-	auditLog, _ := os.ReadFile(filepath.Join(hospital.Data(), "audit.log")) // an empty disk has none
-	return regexp.MustCompile(`"seed":"[^"]+"`).FindAllString(string(auditLog), -1)
+// seedsOf opens the notes of a hospital's reports on some scores that cover every seat.
+func (c *cluster) seedsOf(k *task, n *local.Node, scored []submission) map[[32]byte]bool {
+	cfg, seeds := lt.Must(hospital.ReadConfig(n.Config())), map[[32]byte]bool{}
+	spec, _, err := c.Client.Challenge(c.ctx, k.file.Name)
+	ok(c.t, err)
+	loader := recordset.NewLoader(lt.Must(identity.ReadKey(cfg.Key)), c.Trust.ID, 1, c.t.TempDir(), new(atomic.Int64))
+	set := lt.Must(loader.Load(c.ctx, cfg.Challenges[0].Records, form.TestPanel(k.file.Name), spec.Spec))
+	for _, s := range scored {
+		t := lt.Must(lt.Must(c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Tally{Tally: s.tally}})).Tally(s.tally))
+		report, _, err := identity.Parse[wire.Report](c.Trust.ID, lt.Must(c.Client.Evidence(c.ctx, t.Id, t.Seal.Reports[c.enrolmentOf(k, n).Seat])))
+		ok(c.t, err)
+		seeds[lt.Must(set.OpenNote(&form.Form{Consortium: c.Trust.ID, Tally: t}, report.Note)).Seed] = true
+	}
+	return seeds
 }
 
 func (c *cluster) enrolmentOf(k *task, hospital *local.Node) *wire.Enrolment {

@@ -3,12 +3,12 @@ package e2e
 import (
 	"context"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/history"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -30,9 +30,7 @@ func TestNoReportLeavesBeforeItsHospitalsWitnessKnowsOfTheTally(t *testing.T) {
 	watch := hospital.WithRequests(func(_ context.Context, _ int, request *wire.Request) (*wire.Request, error) {
 		if report := request.GetReport(); report != nil {
 			if _, again := firstSeen.LoadOrStore(string(wire.Hash(report)), true); !again {
-				stored, _ := os.ReadFile(witness)
-				certificate, _ := wire.Decode[wire.Certificate](stored)
-				witnessed.Store(certificate.GetCheckpoint().GetHeight())
+				witnessed.Store(history.WitnessedHeight(witness))
 			}
 		}
 		return request, nil

@@ -12,12 +12,14 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member"
 )
 
 // Freezing a file system takes root. A pipe that nobody reads, in place of the file that a probe writes, hangs that write just as well.
 func TestHealthFailsWhileADiskHangs(t *testing.T) {
-	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	k := newTask("sepsis", 5)
+	c := layOut(t, setup{tasks: []*task{k}})
 	m, h := c.Members[0], c.Hospitals[0]
 	memberSettings, err := member.ReadConfig(m.Config())
 	ok(t, err)
@@ -31,6 +33,7 @@ func TestHealthFailsWhileADiskHangs(t *testing.T) {
 	ok(t, memberSettings.Write(m.Config()))
 	ok(t, hospitalSettings.Write(h.Config()))
 	ok(t, c.Up(c.ctx, nil))
+	c.scoreOver(5, c.submit(k.linear(0))) // so that the hospital has a witness
 
 	for n, address := range monitors {
 		awaitHealth := func(status int, words string) {
@@ -47,15 +50,20 @@ func TestHealthFailsWhileADiskHangs(t *testing.T) {
 			})
 		}
 		awaitHealth(http.StatusOK, "ready")
-		lock := filepath.Join(n.Data(), "lock")
-		ok(t, os.Rename(lock, lock+".kept"))
-		ok(t, syscall.Mkfifo(lock, 0o600))
-		awaitHealth(http.StatusServiceUnavailable, "its disk hangs")
+		files := []string{filepath.Join(n.Data(), "lock")}
+		if n == h {
+			files = append(files, lt.Must(filepath.Glob(filepath.Join(n.Folder, "witness", "[^.]*")))[0])
+		}
+		for _, file := range files {
+			ok(t, os.Rename(file, file+".kept"))
+			ok(t, syscall.Mkfifo(file, 0o600))
+			awaitHealth(http.StatusServiceUnavailable, "its disk hangs")
 
-		reader, err := os.OpenFile(lock, os.O_RDWR, 0)
-		ok(t, err)
-		defer reader.Close()
-		ok(t, os.Rename(lock+".kept", lock))
-		awaitHealth(http.StatusOK, "ready")
+			reader, err := os.OpenFile(file, os.O_RDWR, 0)
+			ok(t, err)
+			defer reader.Close()
+			ok(t, os.Rename(file+".kept", file))
+			awaitHealth(http.StatusOK, "ready")
+		}
 	}
 }

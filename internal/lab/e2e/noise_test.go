@@ -1,14 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -221,27 +222,29 @@ func TestNoiseIsDrawnOnceThroughLostDisksLiesAndAChangeOfMembers(t *testing.T) {
 	ok(t, c.Up(c.ctx, nil))
 
 	// A hospital makes a report that never arrives, loses its disk, and makes another. Both must hold the same noise.
-	encrypted := func() (counts string) {
-		c.await(func() error {
-			log, _ := os.ReadFile(filepath.Join(victim.Data(), "audit.log"))
-			counts = string(regexp.MustCompile(`"counts":\[[^]]+]`).Find(log))
-			if counts == "" {
-				return errors.New("the hospital has made no report")
+	drawn := func() []uint64 {
+		ok(t, os.RemoveAll(victim.Data()))
+		noises := make(chan []uint64, 1)
+		ctx, stop := context.WithCancel(c.ctx)
+		defer stop()
+		note := hospital.WithNoise(func(_ *form.Form, noise []uint64) {
+			if len(noises) == 0 {
+				noises <- slices.Clone(noise)
 			}
-			return nil
+			stop()
 		})
-		return counts
+		withhold := hospital.WithRequests(func(context.Context, int, *wire.Request) (*wire.Request, error) { return nil, errors.New("withheld") })
+		ok(t, hospital.Run(ctx, lt.Must(hospital.ReadConfig(victim.Config())), slog.New(slog.DiscardHandler), note, withhold))
+		return <-noises
 	}
-	ok(t, rogue.Tell(victim.Folder, workload.Stall))
-	s := c.submit(k.linear(0))
-	first := encrypted()
 	victim.Kill()
-	ok(t, errors.Join(os.RemoveAll(victim.Data()), rogue.Tell(victim.Folder, "")))
+	s := c.submit(k.linear(0))
+	if first, second := drawn(), drawn(); len(first) == 0 || !slices.Equal(first, second) {
+		t.Errorf("a hospital drew\n%v, and after losing its disk\n%v", first, second)
+	}
+	ok(t, os.RemoveAll(victim.Data()))
 	c.restart(victim)
 	c.scoreOver(5, s)
-	if second := encrypted(); second != first {
-		t.Errorf("a hospital encrypted\n%s, and after losing its disk\n%s", first, second)
-	}
 	c.succeed("was true", "hospital", "audit", "1", "--config", victim.Config())
 
 	// One member sends false shares of the coin and of the sum.

@@ -2,11 +2,8 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -58,14 +55,8 @@ func TestALatecomerCanSendTheProofOfAPendingSubmission(t *testing.T) {
 	c.held(early, "4 of 5 hospitals")
 	c.enrolUpTo(5)
 
-	// The hospital writes its audit record once it has made its report, however long the machine takes over that.
 	began := time.Now()
-	c.await(func() error {
-		if log, _ := os.ReadFile(filepath.Join(c.Hospitals[4].Data(), "audit.log")); len(log) == 0 {
-			return errors.New("the large hospital is still proving")
-		}
-		return nil
-	})
+	c.awaitReports(c.Members, early, 5) // however long the machine takes over the last
 	t.Logf("the large hospital has made its report, after %v", time.Since(began).Round(time.Second))
 
 	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Minute)

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
-// The hospital reads such a table again and again. If that filled its disk, it would stop at the next page of its audit log.
+// The hospital reads such a table again and again. If that filled its disk, it would stop at the next file that it must write.
 func TestATableThatTheDiskHasNoRoomForStopsNoOtherChallenge(t *testing.T) {
 	const width, many = 2000, 9000
 	k, sets := newTask("sepsis", 5), newTask("genes", 5).sets

@@ -95,6 +95,7 @@ func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 			k.forget(0, "701")
 			c.restart(n)
 			c.scoreOver(6, c.submit(k.linear(4)))
+			c.succeed(`"withdrawn": 2`, "hospital", "audit", fmt.Sprint(after.tally), "--json", "--config", n.Config()) // Q8
 
 			// Without its list the hospital reports nothing.
 			list := filepath.Join(n.Folder, n.Name+".withdrawn.txt")

@@ -147,11 +147,14 @@ func (f *Form) Plaintext(counts, noise []uint64) []uint64 {
 	return slices.Concat(counts, ShapeOf(f.Spec, f.Tally).Slack(counts), noise)
 }
 
-// Blob signs a proved report, with its proof of inference if one is due, and the coin if that is on a sample.
-func (f *Form) Blob(hospital *identity.Key, proved, inference []byte, coin *wire.Coin) []byte {
+// MaxNoteBytes bounds what a hospital may keep for itself in a report. That is room for a seed and the places of the most withdrawn records, sealed.
+const MaxNoteBytes = 60 + 4*MaxWithdrawals
+
+// Blob signs a proved report, with its proof of inference if one is due, the coin if that is on a sample, and any note.
+func (f *Form) Blob(hospital *identity.Key, proved, inference []byte, coin *wire.Coin, note []byte) []byte {
 	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{
 		Tally: f.Tally.Number, TallyId: f.Tally.Id, NoiseWidth: f.Tally.NoiseWidth, AskedAgain: f.Tally.AskedAgain, Generation: f.Generation,
-		Proved: proved, Inference: inference, Coin: coin,
+		Proved: proved, Inference: inference, Coin: coin, Note: note,
 	}))
 }
 
@@ -169,6 +172,9 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	}
 	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.For(report).Tally.Sampling) != (report.Coin != nil) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, and a coin exactly if that is on a sample")
+	}
+	if len(report.Note) > MaxNoteBytes {
+		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report's note has at most %d bytes", MaxNoteBytes)
 	}
 	if path := report.Coin.GetPath(); !merkle.IsPath(path) || (len(path) > 0 && !report.Coin.InBlock) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report's coin has no well-formed path")

@@ -106,7 +106,7 @@ func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
 	counts := c.Counts(number, seat)
 	counts = form.Plaintext(counts, form.Noise(c.Key(hospital), counts))
-	return form.Blob(c.Key(hospital), Must(tallyprover.Report(form.Key, Must(form.Statement()), counts, c.Anchors(number, seat))), nil, nil)
+	return form.Blob(c.Key(hospital), Must(tallyprover.Report(form.Key, Must(form.Statement()), counts, c.Anchors(number, seat))), nil, nil, nil)
 }
 
 // Anchors returns the openings of the class counts that a seat's report is tied to. A round of training has none.
@@ -124,7 +124,7 @@ func (c *Consortium) FalseReport(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
 	report, _, _ := identity.Parse[wire.Report](c.Trust.ID, c.Report(number, seat))
 	report.Proved[len(report.Proved)-32] ^= 1
-	return form.Blob(c.Key(hospital), report.Proved, nil, nil)
+	return form.Blob(c.Key(hospital), report.Proved, nil, nil, nil)
 }
 
 // Keep stores a report, and returns what members vouch for.

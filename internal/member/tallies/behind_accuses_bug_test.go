@@ -77,7 +77,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	proved := lt.Must(tallyprover.SeededReport(f.Key, lt.Must(f.Statement()), results.Counts, c.Anchors(number, 0), [32]byte{2}))
 	inference := lt.Must(results.Prove(t.Context(), sample, [32]byte{2}, 1))
 	report := &wire.Report{Tally: number, TallyId: f.Tally.Id, Proved: proved, Inference: inference, Coin: &wire.Coin{Sharing: form.Sharing(f.Key), Proof: coinProof}}
-	blob := f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin)
+	blob := f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin, nil)
 
 	enrolled := lt.Must(proving.NewCache().Features(f, func() ([]byte, error) { return set.FeatureCommitments(), nil }))
 	if err := proving.Check([]proving.Sent{{Form: f, Model: admission.Proved, Features: enrolled, Report: report, Row: lt.Must(f.Sent(report, enrolment.Key))}})[0].Inference; err != nil {

@@ -31,7 +31,7 @@ func TestABusyMemberTakesNoFalseProofOfInference(t *testing.T) {
 
 		report, _, _ := identity.Parse[wire.Report](c.Trust.ID, c.Report(number, 0))
 		form := lt.Must(c.View().Form(c.Tally(number), "h0"))
-		err := r.deliver(0, form.Blob(c.Key("h0"), report.Proved, []byte("no proof at all"), nil))
+		err := r.deliver(0, form.Blob(c.Key("h0"), report.Proved, []byte("no proof at all"), nil, nil))
 		r.Await(fmt.Sprint("its word on tally ", number), func() bool {
 			return len(r.vouched(number)) > 0 || ledger.HasAccused(r.progress(number), 0, wire.Role_ROLE_HOSPITAL, 0, c.Faulty())
 		})

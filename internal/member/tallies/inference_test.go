@@ -81,7 +81,7 @@ func (r provingRig) proved(seat uint32, honest bool) []byte {
 		results = lt.Must(results.Falsified(ctx, 1))
 	}
 	row := lt.Must(tallyprover.SeededReport(form.Key, lt.Must(form.Statement()), results.Counts, r.Anchors(r.number, seat), [32]byte{}))
-	return form.Blob(r.Key(name), row, lt.Must(results.Prove(ctx, coin.Value{}, [32]byte{}, 1)), nil)
+	return form.Blob(r.Key(name), row, lt.Must(results.Prove(ctx, coin.Value{}, [32]byte{}, 1)), nil, nil)
 }
 
 // publishWithout has the other members publish the tally, with reports that this one has never seen.
@@ -118,8 +118,8 @@ func TestAReportThatIsLargerThanAGoodOneIsNotKept(t *testing.T) {
 	good, _, _ := identity.Parse[wire.Report](r.Trust.ID, r.proved(0, true))
 	form := lt.Must(r.View().Form(r.Tally(r.number), "h0"))
 	for part, blob := range map[string][]byte{
-		"row proof":          form.Blob(r.Key("h0"), append(slices.Clone(good.Proved), 0), good.Inference, nil),
-		"proof of inference": form.Blob(r.Key("h0"), good.Proved, append(slices.Clone(good.Inference), 0), nil),
+		"row proof":          form.Blob(r.Key("h0"), append(slices.Clone(good.Proved), 0), good.Inference, nil, nil),
+		"proof of inference": form.Blob(r.Key("h0"), good.Proved, append(slices.Clone(good.Inference), 0), nil, nil),
 	} {
 		err := r.deliver(0, blob)
 		if wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED || r.Worker.Blobs.Holds(blobs.Evidence(form.Tally.Id, wire.Hash(blob))) {

@@ -24,7 +24,7 @@ func (r provingRig) falseInItsRemainder(seat uint32) []byte {
 	if verdicts[0].Inference != nil || left.Holds() {
 		r.t.Fatalf("the flaw is not in the remainder: %v", verdicts[0].Inference)
 	}
-	return form.Blob(r.Key(name), report.Proved, report.Inference, nil)
+	return form.Blob(r.Key(name), report.Proved, report.Inference, nil, nil)
 }
 
 func TestAFalseRemainderGetsNoVouchAndSpoilsNoOtherReport(t *testing.T) {

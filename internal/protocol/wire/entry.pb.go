@@ -5708,6 +5708,7 @@ type Report struct {
 	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`   // the tally's, when the report was made
 	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"` // likewise
 	Generation    []byte                 `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"`                    // the id of the ledger's that asked for it; empty before any recovery
+	Note          []byte                 `protobuf:"bytes,4000,opt,name=note,proto3" json:"note,omitempty"`                                // which only the hospital can open, for its own audit; empty for a round of training
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5794,6 +5795,13 @@ func (x *Report) GetAskedAgain() uint32 {
 func (x *Report) GetGeneration() []byte {
 	if x != nil {
 		return x.Generation
+	}
+	return nil
+}
+
+func (x *Report) GetNote() []byte {
+	if x != nil {
+		return x.Note
 	}
 	return nil
 }
@@ -6435,7 +6443,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"ridgeMilli\x12\x15\n" +
 	"\x05coded\x18\xc6\x13 \x01(\bR\x05coded\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"\xfc\x01\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\x91\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -6448,7 +6456,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"askedAgain\x12\x1f\n" +
 	"\n" +
 	"generation\x18\x90\x1c \x01(\fR\n" +
-	"generation\"\x90\x01\n" +
+	"generation\x12\x13\n" +
+	"\x04note\x18\xa0\x1f \x01(\fR\x04note\"\x90\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +

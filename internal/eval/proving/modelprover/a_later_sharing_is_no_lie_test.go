@@ -81,7 +81,7 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	}
 	if err := verdictAt(behind); errors.Is(err, proving.ErrFalse) {
 		// That member accuses the hospital, and f liars join it.
-		ref := &wire.ReportRef{Tally: 1, Hash: wire.Hash(f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin))}
+		ref := &wire.ReportRef{Tally: 1, Hash: wire.Hash(f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin, nil))}
 		c.Accept(c.Vouches(c.Everyone()[:c.Faulty()+1], &wire.Vouch{FalseReports: []*wire.ReportRef{ref}})...)
 		lie := lt.Must(c.View().Lie(1))
 		t.Errorf("a member that is behind says %q; with f liars, the record then says that %s %s", err, lie.Liar.Name, ledger.DescribeLie(lie))

@@ -108,7 +108,7 @@ func (r *rush) send(b *testing.B, h *hospital, m *proving.Model, watch stopwatch
 		proved = must(tallyprover.SeededReport(r.Key, must(h.form.Statement()), plaintext, h.anchors, [32]byte{3}))
 	})
 	watch.time("prove", func() { proof = must(results.Prove(b.Context(), sample, [32]byte{3}, 1)) })
-	return h.form.Blob(r.signer, proved, proof, tossed)
+	return h.form.Blob(r.signer, proved, proof, tossed, nil)
 }
 
 // take does a member's arithmetic for a score, with the reports in batches of a size, up to the sum.

@@ -55,7 +55,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	defer progress.Begin(ctx, "running the model again", 0).End()
 	finding, err := r.audit(ctx, submissionID)
 	for _, set := range r.sets {
-		r.otherPixels = site.MayBeOfVersion1Images(set.Spec)
+		r.otherPixels = r.site.MayHaveFirstPixels(set.Spec)
 	}
 	if !errors.Is(err, ErrNotTrue) || !r.otherPixels {
 		return finding, err
@@ -213,7 +213,7 @@ func (r *recounter) load(ctx context.Context, form *form.Form) (*recordset.Set, 
 	if set := r.sets[panel]; set != nil {
 		return set, nil
 	}
-	firstPixels, err := r.site.KeepsFirstPixels(ctx, panel, form.Spec)
+	firstPixels, err := r.site.KeepsFirstPixels(ctx, panel, form.Spec, listed[i].Path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 # F380: a lost data folder can change the pixels of a set first scored during an upgrade
 
-**Status:** open. It is left only for a folder that is lost before the switch to rules 3.
+**Status:** fixed.
 
 **Found by:** the work on the fix of [F324](F324-a-restart-changes-a-frozen-jpeg-set.md).
 
@@ -15,10 +15,11 @@ The ledger says neither which program made a report nor when a set was enrolled.
 Version 1's pixels for every set that is read under rules 1 would give the same fault to each set that is first scored after the switch, which is the usual case. To read such a set again at the switch would cure that, but a submission just then would find every hospital absent.
 
 ## Fix
-In part. The choice goes into the hospital's memo at the switch to rules 3, or within ten minutes of being made, and a new folder takes it from there. Earlier rules keep nothing for a hospital.
+The choice goes into the hospital's memo within about a minute of being made, and a new folder takes it from there. An empty or old folder that finds later reports on such a set, and no memo of it, does not ask the ledger.
+It stops that set, and its operator restores or states the choice. That concerns only sets with JPEG files, in a consortium that version 1 founded.
 
 ## Cost
 A memo has 64 bytes more.
 
 ## Tests
-`enrolment.TestTheMemoGivesANewFolderTheChoiceOfPixels` was seen to fail. `site.TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade` is marked as expected to fail.
+`enrolment.TestTheMemoGivesANewFolderTheChoiceOfPixels`, `history.TestAnEmptyFolderDoubtsThePixelsOfLargeImagesThatWereScored` and `site.TestPixelsThatAreKeptHoldAndThoseInDoubtMustBeStated`. None runs a node of version 1.

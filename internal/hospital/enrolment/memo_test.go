@@ -175,6 +175,7 @@ func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
 	record := &wire.Hospital{Duties: []*wire.Duty{{Panel: form.TestPanel("tables")}, {Panel: form.TestPanel("scans")}, {Panel: form.FinalPanel("scans")}}}
 	chosen := map[string]bool{form.TestPanel("scans"): true, form.FinalPanel("scans"): false}
 	lost, next := keeperOf(t, new(settings.Config)).registrar, keeperOf(t, new(settings.Config)).registrar
+	lost.site.Trust = lt.FoundedUnder(1, 4).Trust
 	next.site.Trust = lost.site.Trust
 	for panel, first := range chosen {
 		path := filepath.Join(lost.site.Data, "first-pixels", panel)
@@ -185,11 +186,12 @@ func TestTheMemoGivesANewFolderTheChoiceOfPixels(t *testing.T) {
 		t.Error("an empty folder's memo forgets the choice")
 	}
 	record.Memo = kept.seal(lost.site)
+	lt.Must(0, next.site.DoubtPixels(form.TestPanel("scans")))
 	lt.Must(next.heedMemo(record))
 	noLedger, cancel := context.WithCancel(t.Context())
 	cancel()
 	for panel, want := range chosen {
-		if first, err := next.site.KeepsFirstPixels(noLedger, panel, spec); err != nil || first != want {
+		if first, err := next.site.KeepsFirstPixels(noLedger, panel, spec, ""); err != nil || first != want {
 			t.Errorf("on %s it chooses %t, with the error %v", panel, first, err)
 		}
 	}

@@ -73,8 +73,11 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 			}
 			defer progress.Begin(ctx, "reading and committing to "+st.Path, 0).End()
 			firstPixels := false
-			if !r.onCommand && !st.Retired { // only a run depends on them
-				firstPixels, next.err = r.site.KeepsFirstPixels(ctx, st.Panel, next.spec)
+			if !r.onCommand && !st.Retired && r.site.MayHaveFirstPixels(next.spec) { // only a run depends on them
+				firstPixels, next.err = r.site.KeepsFirstPixels(ctx, st.Panel, next.spec, st.Path)
+				if next.err == nil {
+					next.err = r.site.KeepPixels(st.Panel, firstPixels)
+				}
 			}
 			if next.err != nil {
 				return

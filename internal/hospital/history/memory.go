@@ -115,6 +115,9 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 		return err
 	}
 	if m.ownsFolder && !original.Is(m.site.Data) {
+		if err := m.doubtPixels(ctx, self, record); err != nil {
+			return err
+		}
 		// Otherwise a command beside the node would doubt the folder again, and retire what was rejoined.
 		if err := m.keepSeen(); err != nil {
 			return err
@@ -133,6 +136,27 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 		}
 	}
 	m.checked.Store(true)
+	return nil
+}
+
+// doubtPixels marks each set of version 1's large images that has been reported on since this folder last saw the ledger.
+func (m *Memory) doubtPixels(ctx context.Context, self *ledger.View, record *wire.Hospital) error {
+	for _, duty := range record.Duties {
+		if duty.Delivered == 0 {
+			continue
+		}
+		challenge, err := self.Challenge(form.ChallengeOf(duty.Panel))
+		isLater := false
+		if err == nil && m.site.MayHaveFirstPixels(challenge.Spec) {
+			isLater, err = m.hasReportedSince(ctx, duty, m.height)
+		}
+		if isLater {
+			err = m.site.DoubtPixels(duty.Panel)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -33,7 +34,7 @@ func newHome(t *testing.T) *home {
 }
 
 func (h *home) start() *Memory {
-	s := &site.Site{Data: h.dir, Witness: h.witness, Client: lt.Must(client.New(h.Trust, ht.Key, link.Routes{}))}
+	s := &site.Site{Trust: h.Trust, Data: h.dir, Witness: h.witness, Client: lt.Must(client.New(h.Trust, ht.Key, link.Routes{}))}
 	h.t.Cleanup(s.Close)
 	return lt.Must(Open(s, true))
 }
@@ -174,5 +175,24 @@ func TestAWitnessShowsASnapshotAndKeepsTheProofOfWhatItLacks(t *testing.T) {
 		if m := h.start(); m.checked.Load() || heightOf(m.site.Certificate.Load()) != h.At.Height {
 			t.Error("an old or empty folder is relied on, or has no proof of the last block")
 		}
+	}
+}
+
+// F380.
+func TestAnEmptyFolderDoubtsThePixelsOfLargeImagesThatWereScored(t *testing.T) {
+	h := newHome(t)
+	h.Consortium = lt.FoundedUnder(1, 4)
+	record := new(wire.Hospital)
+	for name, delivered := range map[string]uint64{"scans": 1, "unscored": 0, "table": 1} {
+		spec := h.Spec(name)
+		if name != "table" {
+			spec.Features, spec.Shape = nil, []uint32{3, 224, 224}
+		}
+		h.Launch(spec, []uint64{200, 200, 200, 200, 200}, "ada")
+		record.Duties = append(record.Duties, &wire.Duty{Panel: form.TestPanel(name), Delivered: delivered})
+	}
+	lt.Must(0, h.start().doubtPixels(t.Context(), h.View(), record))
+	if doubted := lt.Must(filepath.Glob(filepath.Join(h.dir, "first-pixels", "*"))); len(doubted) != 1 || filepath.Base(doubted[0]) != "scans" {
+		t.Errorf("it doubts %q", doubted)
 	}
 }

@@ -32,24 +32,29 @@ func areAllSaidToLoseNothing(g checkpoint.Generation) bool {
 // if it has followed the ledger further, and else those in which it has reported on a tally that was saved later.
 func (m *Memory) servedSince(ctx context.Context, record *wire.Hospital, height, followed uint64) (challenges []string, _ error) {
 	for _, duty := range record.Duties {
-		if followed > height {
-			challenges = append(challenges, form.ChallengeOf(duty.Panel))
-			continue
+		isServed, err := followed > height, error(nil)
+		if !isServed {
+			isServed, err = m.hasReportedSince(ctx, duty, height)
 		}
-		if duty.Delivered == 0 {
-			continue
-		}
-		view, err := m.site.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: duty.Delivered}})
 		if err != nil {
 			return nil, err
 		}
-		t, err := view.Tally(duty.Delivered)
-		if err != nil {
-			return nil, err
-		}
-		if t.Saved.GetHeight() > height {
+		if isServed {
 			challenges = append(challenges, form.ChallengeOf(duty.Panel))
 		}
 	}
 	return challenges, nil
+}
+
+// hasReportedSince reports whether the ledger has counted a report on a tally that was saved after a height.
+func (m *Memory) hasReportedSince(ctx context.Context, duty *wire.Duty, height uint64) (bool, error) {
+	if duty.Delivered == 0 || height == 0 {
+		return duty.Delivered != 0, nil
+	}
+	view, err := m.site.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: duty.Delivered}})
+	if err != nil {
+		return false, err
+	}
+	t, err := view.Tally(duty.Delivered)
+	return t.GetSaved().GetHeight() > height, err
 }

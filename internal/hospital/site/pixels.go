@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/eval/jpeg"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/textfile"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -20,65 +25,73 @@ import (
 // pixelsFolder, in the data folder, has the answer of [Site.KeepsFirstPixels] for each panel.
 const pixelsFolder = "first-pixels"
 
-// MayBeOfVersion1Images reports whether version 1 could have admitted these terms, for large images.
-func MayBeOfVersion1Images(spec *wire.ChallengeSpec) bool {
-	return form.HasLargeRecords(spec) && !form.HasBundles(spec) && !spec.LongPages
+// MayHaveFirstPixels reports whether version 1 could have scored a set of large images on these terms, in this consortium.
+func (s *Site) MayHaveFirstPixels(spec *wire.ChallengeSpec) bool {
+	return form.HasLargeRecords(spec) && !form.HasBundles(spec) && !spec.LongPages && s.Trust.Genesis.Rules <= 1
 }
 
-// KeepsFirstPixels reports whether the hospital's large JPEG images on a panel must keep the pixels that version 1 gave them.
-// Their commitment is to the files, and so cannot say. The ledger is asked once, and its answer is kept, so that no later score changes it.
-func (s *Site) KeepsFirstPixels(ctx context.Context, panel string, spec *wire.ChallengeSpec) (bool, error) {
-	if !MayBeOfVersion1Images(spec) {
+// KeepsFirstPixels reports whether the hospital's large JPEG images on a panel must keep the pixels that version 1 gave them. Their commitment is to the files,
+// and so cannot say. The ledger is asked only until a node has kept its answer with [Site.KeepPixels], since later scores can change that.
+func (s *Site) KeepsFirstPixels(ctx context.Context, panel string, spec *wire.ChallengeSpec, recordsPath string) (bool, error) {
+	if !s.MayHaveFirstPixels(spec) {
 		return false, nil
 	}
-	return decideOnce(filepath.Join(s.Data, pixelsFolder, panel), func() (bool, error) {
+	if first, isKept := s.KeptPixels(panel); isKept {
+		return first, nil
+	}
+	path := filepath.Join(s.Data, pixelsFolder, panel)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return mayHaveServedVersion1(panel,
 			func(query *wire.Query) (*ledger.View, error) { return s.Read(ctx, query) },
 			func() ([]uint64, error) { return s.scoresWithFirstFigures(ctx, panel) })
-	})
+	}
+	if !slices.ContainsFunc(records.Files(recordsPath), isJPEG) {
+		return false, nil
+	}
+	return false, fmt.Errorf("this data folder does not know which decoder gave the pixels of the JPEG files in %s to their earlier scores; restore %s from a backup, "+
+		"or write true in it if a program of version 1 scored them or the hospital upgraded from one with a score pending, and otherwise false", recordsPath, path)
+}
+
+func isJPEG(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false // the set then cannot be read
+	}
+	defer file.Close()
+	start, _ := io.ReadAll(io.LimitReader(file, int64(len(jpeg.Signature))))
+	return string(start) == jpeg.Signature
+}
+
+// DoubtPixels is for a panel that the hospital has reported on from another folder, which may have had another answer than the ledger gives now.
+// Unless this folder has one, that must then come from the ledger's memo, or from the operator.
+func (s *Site) DoubtPixels(panel string) error {
+	if _, isKept := s.KeptPixels(panel); isKept {
+		return nil
+	}
+	return s.writePixels(panel, "unknown")
 }
 
 // KeptPixels returns the answer that the data folder has for a panel, if it has one.
 func (s *Site) KeptPixels(panel string) (first, isKept bool) {
-	first, isKept, _ = readAnswer(filepath.Join(s.Data, pixelsFolder, panel)) // KeepsFirstPixels says what is wrong
-	return first, isKept
+	text, _ := textfile.Read(filepath.Join(s.Data, pixelsFolder, panel))
+	first, err := strconv.ParseBool(strings.TrimSpace(string(text)))
+	return first, err == nil
 }
 
-// KeepPixels gives the data folder an earlier one's answer, in place of any of its own.
+// KeepPixels gives the data folder an answer, in place of any of its own. That must precede the set's first run.
 func (s *Site) KeepPixels(panel string, first bool) error {
 	if kept, isKept := s.KeptPixels(panel); isKept && kept == first {
 		return nil
 	}
-	return writeAnswer(filepath.Join(s.Data, pixelsFolder, panel), first)
+	return s.writePixels(panel, strconv.FormatBool(first))
 }
 
-// readAnswer takes a damaged file for none.
-func readAnswer(path string) (answer, isKept bool, _ error) {
-	kept, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, false, err
-	}
-	answer, err = strconv.ParseBool(string(kept))
-	return answer, err == nil, nil
-}
-
-func writeAnswer(path string, answer bool) error {
+func (s *Site) writePixels(panel, text string) error {
+	path := filepath.Join(s.Data, pixelsFolder, panel)
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, fmt.Append(nil, answer), 0o600)
-}
-
-// decideOnce returns the answer that a file has, or else a new one. That is on disk before anybody acts on it.
-func decideOnce(path string, decide func() (bool, error)) (bool, error) {
-	if answer, isKept, err := readAnswer(path); isKept || err != nil {
-		return answer, err
-	}
-	answer, err := decide()
-	if err != nil {
-		return false, err
-	}
-	return answer, writeAnswer(path, answer)
+	return durable.WriteFile(path, []byte(text), 0o600)
 }
 
 // mayHaveServedVersion1 reports whether a tally on the panel that began under version 1 of the rules is pending, or is among some published ones.

@@ -2,10 +2,13 @@ package site
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"testing/fstest"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/eval/jpeg"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -35,29 +38,25 @@ func TestNoScoreAfterTheSwitchChangesWhichPixelsTheLedgerGives(t *testing.T) {
 	}
 }
 
-// F324.
-func TestTheFirstAnswerAboutPixelsIsKept(t *testing.T) {
-	for _, first := range []bool{true, false} {
-		path := filepath.Join(t.TempDir(), "scans", "test")
-		if _, err := decideOnce(path, func() (bool, error) { return !first, errors.New("no member answers") }); err == nil {
-			t.Error("it decided without the ledger")
-		}
-		for _, answer := range []bool{first, !first} {
-			if lt.Must(decideOnce(path, func() (bool, error) { return answer, nil })) != first {
-				t.Errorf("the answer %t was not kept", first)
-			}
-		}
+// F324 and F380. No member could be asked here.
+func TestPixelsThatAreKeptHoldAndThoseInDoubtMustBeStated(t *testing.T) {
+	spec, panel := &wire.ChallengeSpec{Shape: []uint32{3, 224, 224}}, form.TestPanel("scans")
+	folderOf := func(start string) string {
+		folder := t.TempDir()
+		lt.Must(0, os.CopyFS(folder, fstest.MapFS{"labels.csv": {Data: []byte("file,y\nscan,ill\n")}, "scan": {Data: []byte(start)}}))
+		return folder
 	}
-}
-
-func TestALostFolderChangesNoPixelsOfASetFirstScoredDuringTheUpgrade(t *testing.T) {
-	if bugtest.StillOpen(t, "F380") {
-		return
+	s, photos := &Site{Data: t.TempDir(), Trust: lt.Stored(1, "saved").Trust}, folderOf(jpeg.Signature)
+	lt.Must(0, s.DoubtPixels(panel))
+	if _, err := s.KeepsFirstPixels(t.Context(), panel, spec, photos); err == nil || !strings.Contains(err.Error(), "write true in it") {
+		t.Errorf("in doubt, it says %v", err)
 	}
-	c, panel := lt.Stored(1, "saved"), form.TestPanel("sepsis")
-	atTheUpgrade := ledgerSays(c, panel)
-	c.Migrate().Pass(lt.SetAsideMotion(c.Tally(1).Id, wire.Grounds_GROUNDS_REQUESTED))
-	if ledgerSays(c, panel) != atTheUpgrade {
-		t.Error("an empty data folder gets another answer")
+	lt.Must(s.KeepsFirstPixels(t.Context(), panel, spec, folderOf("\x89PNG")))
+	lt.Must((&Site{Data: s.Data, Trust: lt.New(4).Trust}).KeepsFirstPixels(t.Context(), panel, spec, photos))
+	for stated, want := range map[string]bool{"true\r\n": true, "\ufefffalse\n": false} {
+		lt.Must(0, errors.Join(os.WriteFile(filepath.Join(s.Data, "first-pixels", panel), []byte(stated), 0o600), s.DoubtPixels(panel)))
+		if lt.Must(s.KeepsFirstPixels(t.Context(), panel, spec, photos)) != want {
+			t.Errorf("%q does not hold", stated)
+		}
 	}
 }

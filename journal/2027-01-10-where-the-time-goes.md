@@ -4,3 +4,62 @@
 
 Every published rush had no withdrawals, no final, and disks that sync at once. `rush-template.json` has all three, and its peak needs about 100 cores, so one machine cannot show it.
 On the rush's 24 machines: what does a team wait with version 3, in which phases, and for whom? And where has that moved once version 3's extra waits are gone?
+
+## Method
+
+One run of `rush-template.json`, seed 711001, at `0e21af06`, which is version 3 with log lines for milestones. The 24 machines were all Zen 5 with IFMA, in three sites 80 ms apart, and each sync was held for 10 ms.
+It ran under the profiler, which costs some CPU. All 4,796 scores were compared with the clear and were right, and no promise broke.
+`tools/phases` made the tables. Machines' clocks agree only within some tens of milliseconds.
+
+## Version 3
+
+| | measured | the limit | over it |
+| --- | --- | --- | --- |
+| a typical wait, s | 3.33 | 0.85 | 3.9 times |
+| the slowest 1%, s | 8.39 | about 1.2 | 7 times |
+| reads' p99, ms | 685 | 160, for a round trip to a member and its poll of a quorum | 4.3 times |
+| CPU for a score, s | 6.11 | about 1.05, for the curve arithmetic of 40 provers and 12 checkers | 5.8 times |
+
+The limit on a wait is counted along today's protocol. It has 15 hops of 40 ms: the model, its announcement, the commitment, three for a block, the coin, the report, the vouch, three for a block, the noise's coin, the shares and the receipt.
+It has seven syncs: the model, two in each block, the reports and the shares. And it has 0.18 s of computing in turn: the largest hospital's 0.15, and the checks of a member and the team. A forest takes that hospital about 0.35 s more.
+
+The same rush without withdrawals, a final or slow disks had 1.44 and 2.80 s. We had guessed at 3 and 4.5 for this one, so the tail is twice as bad as we thought.
+
+### Phases
+
+Seconds since a score was due, until half, 90% and all of the 40 hospitals or 12 members had got so far. A typical score is the mean of the middle tenth.
+
+| milestone | typical: half | 90% | last | slowest 1%: half | 90% | last | what came before it |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a hospital begins | 0.30 | 0.31 | 0.32 | 0.51 | 0.57 | 0.72 | upload, admission, a sync, the announcement |
+| has committed | 0.32 | 0.35 | 0.40 | 0.56 | 0.75 | 1.36 | computing |
+| has its coin | 0.99 | 1.01 | 1.02 | 1.74 | 1.90 | 2.23 | **waiting for a block** |
+| has proved | 1.06 | 1.11 | 1.18 | 1.93 | 2.25 | 3.17 | computing |
+| sends its report | 1.85 | 2.28 | 2.56 | 2.83 | 3.90 | 6.73 | **waiting for its memo's block,** and its disk |
+| a member has vouched for all | 2.72 | 2.76 | 2.82 | 7.54 | 8.16 | 9.09 | the last report, fragments, checks, a sync |
+| sees the seal | 3.20 | 3.22 | 3.24 | 8.53 | 8.61 | 9.34 | **waiting for a block** |
+| has shared | 3.25 | 3.27 | 3.29 | 8.62 | 8.73 | 9.66 | the noise's coin |
+| has decrypted | 3.32 | 3.34 | 3.36 | 8.72 | 8.87 | 9.80 | the others' shares |
+| the team has checked its receipt | | | 3.33 | | | 8.81 | |
+
+### What the machines did
+
+| share of the time | computing | kernel, mostly sending | taken by the host | idle | a sync under way |
+| --- | --- | --- | --- | --- | --- |
+| members, the whole rush | 22% to 31% | 15% to 19% | 2% to 15% | 47% to 59% | 40% |
+| hospitals, the whole rush | 13% to 19% | 3% to 7% | 1% to 10% | 63% to 81% | 6% |
+| hospitals, the last minute | 26% to 46% | 6% to 13% | 0% to 18% | 24% to 67% | 6% |
+
+Of a typical hospital's 1.55 s from its beginning until it sends, it computes for 0.09, waits 0.67 for its coin, and 0.79 for its memo and its disk.
+A member's vouch takes 0.43 s to be ordered, where three hops take 0.12. Blocks follow each other at 0.26 s, so an entry first waits for the one under way.
+
+### Why the last ones were last
+
+- **The long tail is the memo.** No hospital is last to send in over 6% of typical scores, so it is neither size nor machine. Each waits for its own entry, and the score for the unluckiest of 40. In the slowest 1% that takes 2.8 s from 90% to the last.
+- **The slowest scores are not the heaviest.** 70% of them are linear models and small networks. They fall in the last minutes, when one machine with five hospitals lost 18% to its host. Its hospitals were last to send in over half of them.
+- **One member is nearly always last,** since the host took 46% of its machine in the last minute. Nobody waits for it, as nine are enough.
+
+## What follows
+
+Machines mostly waited, so coordination comes first: the memo's block, then the syncs in a block, then the wait for the block under way. Cheaper proofs can take at most 0.2 s off a typical wait on these machines.
+They matter for the peak, for older processors, and for scores a second.

@@ -11,7 +11,8 @@ import (
 )
 
 // Where a file system keeps no times of birth, each stamp gets an empty twin, and holds its name and its time of change.
-// Nothing changes a twin, so that is when it was made. An inode's number would not do, since those are used again.
+// No copy can have that time. An inode's number would not do, since those are used again.
+// But chown, chmod and a new hard link all change it, and nothing tells those from a copy. The folder then counts as one, which is the safe mistake.
 
 const twinPattern = "." + stampFile + "-twin-*"
 
@@ -37,4 +38,15 @@ func matchesTwin(dir, stamp string) bool {
 func twinsIn(dir string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), twinPattern) // only a pattern can be at fault
 	return names
+}
+
+// NeedsTwins reports whether a folder is on such a file system.
+func NeedsTwins(dir string) bool {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return false
+	}
+	defer folder.Close()
+	_, known := birthOf(folder)
+	return !known
 }

@@ -25,3 +25,13 @@ func TestWithoutTimesOfBirthNoBackupPassesForTheOriginal(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfModeMakesAFolderACopyOnlyWhereItNeedsTwins(t *testing.T) {
+	defer func() { birthOf = timeOfBirth }()
+	for _, birthOf = range []func(*os.File) (string, bool){timeOfBirth, func(*os.File) (string, bool) { return "", false }} {
+		dir := t.TempDir()
+		if err := errors.Join(Stamp(dir), exec.Command("chmod", "-R", "g+r", dir).Run()); err != nil || Is(dir) == NeedsTwins(dir) {
+			t.Errorf("it needs twins: %t; it is the original: %t; the error is %v", NeedsTwins(dir), Is(dir), err)
+		}
+	}
+}

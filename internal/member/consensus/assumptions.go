@@ -14,7 +14,8 @@ import (
 //  1. Its write-ahead log is the private field "wal", which it leaves alone if that is set (patch.go).
 //     TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther
 //  2. A vote leaves the process only after it has been passed to that log's WriteSync (votelog.go).
-//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
+//     It counts no second proposal in a round, and takes none for evidence.
+//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid, TestRandomLinksWithstandLiarsInConsensus
 //  3. It syncs its stores only to order their writes, so one ordered log with no syncs will do (stores.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
 //  4. A lock on a block ends only with a quorum's prevotes in a later round, for another block or for none.
@@ -57,6 +58,13 @@ import (
 //     TestALiarsSilentConnectionsKeepNobodyUnlinked, TestANodeThatStopsWhileItDialsLeavesNoLinkOpen
 //  20. An entry may be taken out of its mempool under that pool's lock, which it does not hold while a block is proposed or run (consensus.go).
 //     TestAnEntryThatIsOrderedWhileItIsOfferedStopsNoMember
+//  21. Of its timers, only the two that begin a height and a round go by the time of day (steady.go).
+//     TestAClockThatIsSetBackLengthensNoPause
+//  22. A rate of 0 turns its own limit on links off. It shows the reactor each message's bytes before it decodes them,
+//     on the goroutine that reads the link, and its count of a link's bytes includes every packet (steady.go).
+//     TestALinkKeepsToItsRateWithoutTheTimeOfDay, TestALinkIsClosedOnlyIfItsBytesAreNoMessages
+//  23. It would panic on a precommit for the height before a chain's first, and hang up on a peer that has adopted block 1 and says so (gossip.go).
+//     TestNoVoteFromBeforeAGenerationReachesConsensus, TestNoPeerIsToldOfACommitBeforeTheFirstBlock
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

@@ -87,7 +87,6 @@ func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 
 // Receive is for CometBFT.
 func (r *reactor) Receive(e p2p.Envelope) {
-	awaitRate(e)
 	// Consensus has no votes for the block before a generation's first, and would panic on adding one, before it checks the signature.
 	if m, ok := e.Message.(*cmtproto.Vote); ok && m.GetVote().GetHeight() < r.first {
 		return

@@ -39,7 +39,6 @@ func (r *recorder) Receive(e p2p.Envelope) {
 type idlePeer struct{ p2p.Peer }
 
 func (idlePeer) ID() p2p.ID             { return "peer" }
-func (idlePeer) Get(string) any         { return nil }
 func (idlePeer) Send(p2p.Envelope) bool { return true }
 
 func voteAt(height int64, round int32) p2p.Envelope {

@@ -47,7 +47,7 @@ func (n *Node) keepLinks(ctx context.Context) {
 		peers := n.app.links()
 		var dialled []p2p.Peer
 		network.Peers().ForEach(func(peer p2p.Peer) {
-			if peers[peer.ID()] == "" || n.dead(peer) {
+			if peers[peer.ID()] == "" || n.dead(peer) || evadesRate(peer) {
 				go network.StopPeerGracefully(peer)
 			} else if peer.IsOutbound() {
 				dialled = append(dialled, peer)

@@ -58,7 +58,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.P2P.HandshakeTimeout = handshakeTimeout
 	s.P2P.FlushThrottleTimeout = 20 * time.Microsecond // a block waits for this three times in turn
 	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
-	s.P2P.SendRate, s.P2P.RecvRate = 0, 0 // see awaitRate
+	s.P2P.SendRate, s.P2P.RecvRate = 0, 0 // see steady.go
 
 	s.Mempool.Recheck = false
 	s.Mempool.Size = mostWaiting

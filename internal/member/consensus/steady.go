@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -50,14 +51,37 @@ func (s steadyTicker[T]) ScheduleTimeout(given T) {
 	s.ticker.ScheduleTimeout(T(t))
 }
 
-// linkRate is the most bytes a second that are read from one peer.
-const linkRate, linkRateKey = 100 << 20, "rate"
+const (
+	// linkRate is the most bytes a second that are read from one peer.
+	linkRate = 100 << 20
+	// framingBytes is over twice what the packets of the longest message add to it.
+	framingBytes = 64
+	// strayBytes allows for messages that are on their way in, and for months of pings.
+	strayBytes = 1 << 20
 
-func limitRate(peer p2p.Peer) { peer.Set(linkRateKey, rate.NewLimiter(linkRate, linkRate/10)) }
+	meterKey = "meter"
+)
 
-// awaitRate holds up the link on which a message has come, if that is over its rate.
-func awaitRate(e p2p.Envelope) {
-	if limiter, isLimited := e.Src.Get(linkRateKey).(*rate.Limiter); isLimited {
-		_ = limiter.WaitN(context.Background(), e.Message.(interface{ Size() int }).Size()) // no message is as large as the burst
-	}
+// A meter counts the messages on one link, as they came.
+type meter struct {
+	rate  *rate.Limiter
+	bytes atomic.Int64
+}
+
+func limitRate(peer p2p.Peer) {
+	peer.Set(meterKey, &meter{rate: rate.NewLimiter(linkRate, linkRate/10)})
+}
+
+// FilterMsgBytes is for CometBFT, which calls it before it decodes a message. It holds up a link that is over its rate.
+func (*reactor) FilterMsgBytes(_ byte, from p2p.Peer, message []byte) error {
+	m, size := from.Get(meterKey).(*meter), len(message)+framingBytes
+	m.bytes.Add(int64(size))
+	return m.rate.WaitN(context.Background(), size) // no message is as large as the burst
+}
+
+// evadesRate reports whether a peer has sent much that is no part of a message, such as pings or padded packets.
+// Nothing can hold those up, so its link is closed.
+func evadesRate(peer p2p.Peer) bool {
+	read := peer.Status().RecvMonitor.Bytes
+	return read > peer.Get(meterKey).(*meter).bytes.Load()+strayBytes
 }

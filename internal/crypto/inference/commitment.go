@@ -13,13 +13,14 @@ type Subject struct {
 	Enrolment *Enrolment
 	Model     *Model
 	Strides   Strides
+	Format    Format
 }
 
 func (s *Subject) Layout() (*Layout, error) {
 	if s.Enrolment == nil || s.Model == nil || !s.Enrolment.Schema.equal(s.Model.Schema) {
 		return nil, fmt.Errorf("%w: it needs an enrolment and a model with the same schema", ErrStatement)
 	}
-	return NewLayout(s.Enrolment.Pagination, s.Model, s.Strides)
+	return NewLayout(s.Enrolment.Pagination, s.Model, s.Strides, s.Format)
 }
 
 func (s *Subject) AppendTo(t *transcript.Transcript) {

@@ -22,9 +22,6 @@ const (
 	// MaxFrontPPM is half of the places, since the front gets half of the sample.
 	MaxFrontPPM = Million / 2
 
-	// narrowFeatures is the most in a schema that is not Wide.
-	narrowFeatures = 1 << 12
-
 	Million = 1_000_000
 	// packBits is the most bits that a scalar can always hold.
 	packBits = 252
@@ -42,25 +39,15 @@ type Schema struct {
 	Rare     []int
 	FrontPPM int
 
-	// Wide lifts two limits by which the rules of version 1 refuse a challenge or a set: on the features, and on the
-	// length of a page. It changes no enrolment that those rules take.
-	Wide bool
 	// LongPages doubles most pages, and so halves the points of an enrolment and those that a proof has for it.
 	LongPages bool
 }
 
-func (s Schema) limits() (features, pageSize int) {
-	if s.Wide {
-		return MaxFeatures, maxWidth
-	}
-	return narrowFeatures, MaxPageSize
-}
-
 // Validate says what is wrong with the schema, if anything.
 func (s Schema) Validate() error {
-	switch most, _ := s.limits(); {
-	case len(s.Features) < 1 || len(s.Features) > most:
-		return fmt.Errorf("a proof covers 1 to %d features, not %d", most, len(s.Features))
+	switch {
+	case len(s.Features) < 1 || len(s.Features) > MaxFeatures:
+		return fmt.Errorf("a proof covers 1 to %d features, not %d", MaxFeatures, len(s.Features))
 	case slices.ContainsFunc(s.Features, func(r intmodel.Range) bool { return r.Min > r.Max }):
 		return errors.New("a feature's least value is above its greatest")
 	case len(s.Rows) < 1 || len(s.Rows) > MaxTables:
@@ -90,8 +77,7 @@ func (s Schema) EnrolmentSize(records int) (int, error) {
 }
 
 func (s Schema) equal(t Schema) bool {
-	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM &&
-		s.Wide == t.Wide && s.LongPages == t.LongPages
+	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM && s.LongPages == t.LongPages
 }
 
 func (s Schema) AppendTo(t *transcript.Transcript) {

@@ -18,12 +18,12 @@ type Size struct {
 
 // Size returns the size of the model's proof on a test set. It fails if there can be
 // no such proof.
-func (m *Model) Size(records int, strides Strides) (Size, error) {
+func (m *Model) Size(records int, strides Strides, format Format) (Size, error) {
 	p, err := m.Schema.Paginate(records)
 	if err != nil {
 		return Size{}, err
 	}
-	l, err := NewLayout(p, m, strides)
+	l, err := NewLayout(p, m, strides, format)
 	if err != nil {
 		return Size{}, err
 	}

@@ -4,36 +4,34 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
-// This file has the first and the last steps of version 1's proofs, which hide the records behind a mask as long as f, and open
-// it by an inner-product argument. They are frozen, and testdata/vectors.json holds them and the steps between to that.
+// This file reads the first and the last steps of version 1's proofs, which hide the records behind a mask as long as f, and open
+// it by an inner-product argument. None is made any more, so testdata/vectors.json holds them, and the steps between, to what they were.
 
-// NewVersion1Model is [NewModel] for a model that was submitted under version 1.
-func NewVersion1Model(schema Schema, p *circuit.Program, counts []Count) (*Model, error) {
-	m, err := NewModel(schema, p, counts)
-	if err == nil {
-		m.Version1 = true
-	}
-	return m, err
-}
+type masked struct{}
 
-// costInVersion1 weighs the layout's effects on the prover and a dozen verifiers: the last argument, the mask, the
+func (masked) newTranscript() tape.Transcript      { return transcript.New("inference") }
+func (masked) allows(*Layout) bool                 { return true }
+func (masked) strips(l *Layout) int                { return l.PadStrip() }
+func (masked) readFirst(v *Verifier) []group.Point { return v.In.Points("mask", v.Strips()) }
+
+// cost weighs the layout's effects on the prover and a dozen verifiers: the last argument, the mask, the
 // messages, and the chunks' bits. A large circuit's messages weigh more, which keeps its receipts short.
-func (l *Layout) costInVersion1() int64 {
+func (masked) cost(l *Layout) int64 {
 	chunks, length := int64(l.Chunks), int64(l.Length())
 	messages := chunks*int64(l.ChunkStrips()+1) + 2*int64(l.CountStrips())
 	return 12*int64(l.Width) + 3*length + int64(96+l.Model.Words/8)*messages + chunks*length/64
 }
 
-// messagesOfVersion1 counts the masks, the scalars of "bits", "sides" and "opening", the sumchecks and the inner-product argument.
-func (l *Layout) messagesOfVersion1() tape.Size {
+// messages counts the masks, the scalars of "bits", "sides" and "opening", the sumchecks and the inner-product argument.
+func (masked) messages(l *Layout) tape.Size {
 	size := tape.Size{Points: l.Strips(), Scalars: 1 + 3*2 + 2}
 	for _, length := range append(l.sumchecks(), l.Strips()*l.Width) {
 		size = size.Plus(sumcheck.Size(length))
@@ -41,9 +39,9 @@ func (l *Layout) messagesOfVersion1() tape.Size {
 	return size.Plus(ipa.Size(scalars.Variables(l.Width)))
 }
 
-// reduceInVersion1 follows the sumchecks of the bits, the gates and the pages. It takes
+// reduce follows the sumchecks of the bits, the gates and the pages. It takes
 // the public part out of each side, and leaves the values of linear functions of f.
-func (v *Verifier) reduceInVersion1(ofChunks, ofPages *group.Scalar) (*Function, error) {
+func (masked) reduce(v *Verifier, ofChunks, ofPages *group.Scalar) (*Function, error) {
 	ofBits := &v.In.Scalars("bits", 1)[0]
 	var points [3][]group.Scalar
 	for n, sum := range []struct {
@@ -61,9 +59,9 @@ func (v *Verifier) reduceInVersion1(ofChunks, ofPages *group.Scalar) (*Function,
 	return v.NewFunction(points[0], points[1], points[2], scalars.Powers(v.In.Challenge("theta"), Claims)), nil
 }
 
-// openInVersion1 follows the four sumchecks, and returns the equation that opens the strips at the last one's point.
-func (v *Verifier) openInVersion1(ofChunks, ofPages *group.Scalar) (*pedersen.Equation, error) {
-	phi, err := v.reduceInVersion1(ofChunks, ofPages)
+// open follows the four sumchecks, and returns the equation that opens the strips at the last one's point.
+func (m masked) open(v *Verifier, ofChunks, ofPages *group.Scalar) (*pedersen.Equation, error) {
+	phi, err := m.reduce(v, ofChunks, ofPages)
 	if err != nil {
 		return nil, err
 	}

@@ -16,9 +16,10 @@ type Challenges struct {
 	Y     []group.Scalar // one for each column: forces bits
 	E     []group.Scalar // one for each slot: ties plaintexts to the bits
 	gamma []group.Scalar // one for each constraint
-	// In a halved proof, y_c is the square of k_c = λ^(c+1). Its inverse is worked out with the u_i.
-	Lambda *group.Scalar
-	OverK  []group.Scalar
+	// In a halved proof, y_c is the square of k_c = λ^(c+1), and otherwise λ is 1. Its inverse is worked out with the u_i.
+	Lambda     *group.Scalar
+	overLambda group.Scalar
+	OverK      []group.Scalar
 
 	// From the second hash.
 	U     []group.Scalar // u_0 = 1 and u_i = 1/(x − i)
@@ -28,11 +29,7 @@ type Challenges struct {
 
 // FirstChallenges hashes the whole statement and the prover's first message.
 func FirstChallenges(key *Key, s *Statement, l *Layout, ciphertexts, commitments []byte) *Challenges {
-	name := "row-proof"
-	if l.Halved {
-		name = "row-proof/2"
-	}
-	t := transcript.New(name)
+	t := transcript.New(l.Format.steps().protocol())
 	t.Append("key", key.Encoded)
 	t.Append("context", s.Context)
 	t.AppendUint64("bounds", s.Bounds...)
@@ -47,12 +44,7 @@ func FirstChallenges(key *Key, s *Statement, l *Layout, ciphertexts, commitments
 	t.Append("ciphertexts", ciphertexts)
 	t.Append("commitments", commitments)
 	c := &Challenges{statement: s, Layout: l, Transcript: t}
-	if l.Halved {
-		c.Lambda = t.Challenge("lambda")
-		c.Y = c.ByColumn(scalars.Product(c.Lambda, c.Lambda))
-	} else {
-		c.Y = t.Challenges128("y", l.Columns)
-	}
+	l.Format.steps().weighColumns(c)
 	c.E = t.Challenges128("e", len(l.Slots))
 	c.gamma = t.Challenges128("gamma", len(s.Constraints))
 	return c
@@ -84,14 +76,11 @@ var One = group.ScalarFromUint64(1)
 
 func (c *Challenges) EvaluateAt(x *group.Scalar) error {
 	c.U = make([]group.Scalar, c.Layout.Rows+1)
-	c.U[0] = *One
 	var zero group.Scalar
-	if c.Layout.Halved {
-		if c.Lambda.Equal(&zero) == 1 {
-			return ErrChallenge
-		}
-		c.U[0] = *c.Lambda // until it has been inverted with the others
+	if c.Lambda.Equal(&zero) == 1 {
+		return ErrChallenge
 	}
+	c.U[0] = *c.Lambda // until it has been inverted with the others
 	for i, difference := 1, *x; i < len(c.U); i++ {
 		if difference.Subtract(&difference, One).Equal(&zero) == 1 {
 			return ErrChallenge
@@ -99,10 +88,7 @@ func (c *Challenges) EvaluateAt(x *group.Scalar) error {
 		c.U[i] = difference
 	}
 	scalars.VarTimeInvert(c.U)
-	if c.Layout.Halved {
-		c.OverK = c.ByColumn(&c.U[0])
-		c.U[0] = *One
-	}
+	c.overLambda, c.U[0] = c.U[0], *One
 
 	s := c.statement
 	c.W = make([]group.Scalar, len(s.Bounds)+len(s.Anchors))

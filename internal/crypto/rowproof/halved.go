@@ -15,6 +15,32 @@ import (
 //
 // So both claims are one about the squared length of the vector n_c = k_c (f_c + t_c), on the generators g_c/k_c and −J.
 
+type halved struct{}
+
+func (halved) protocol() string { return "row-proof/2" }
+
+// layOut takes more columns, since they cost only the prover's time. Those that fill it up are in no slot.
+func (halved) layOut(bounds []uint64) *Layout {
+	l := layOut(bounds, 8)
+	rounds, left := halving.Shape(l.Columns)
+	l.Columns, l.Format = left<<rounds, Halved
+	return l
+}
+
+func (halved) tail(l *Layout) (response, halves, left int) {
+	rounds, left := halving.Shape(l.Columns)
+	return 3, 2 * rounds, left
+}
+
+func (halved) weighColumns(c *Challenges) {
+	c.Lambda = c.Transcript.Challenge("lambda")
+	c.Y = c.ByColumn(scalars.Product(c.Lambda, c.Lambda))
+}
+
+func (halved) derive(e *Equations, c *Challenges, sent parts, q, response, left []group.Scalar) {
+	e.DeriveHalved(c, sent, q, &response[0], left)
+}
+
 var minusHalf = scalars.Minus(new(group.Scalar).Invert(group.ScalarFromUint64(2)))
 
 // ByColumn returns x^(c+1) for each column. With λ for x, those are the k_c.
@@ -22,10 +48,10 @@ func (c *Challenges) ByColumn(x *group.Scalar) []group.Scalar {
 	return scalars.Powers(x, c.Layout.Columns+1)[1:]
 }
 
-// Third hashes v, β and ρ, and returns ξ and the shift.
+// Third hashes v, β and ρ, and returns ξ and the shift. It also sets the inverses of the k_c.
 func (c *Challenges) Third(response []byte) (xi *group.Scalar, shift []group.Scalar) {
 	c.Transcript.Append("response", response)
-	xi = c.Transcript.Challenge("xi")
+	xi, c.OverK = c.Transcript.Challenge("xi"), c.ByColumn(&c.overLambda)
 	weights, halfway := spare.Take(c.Layout.Columns), spare.Take(c.Layout.Columns)
 	defer spare.Give(weights)
 	defer spare.Give(halfway)

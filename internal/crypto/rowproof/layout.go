@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/halving"
 )
 
 // Layout places the counts in rows. Every row has the same slots, and a slot
@@ -17,7 +16,7 @@ type Layout struct {
 	Rows, Columns int
 	Slots         []Slot
 	Places        []Place // one for each ciphertext
-	Halved        bool
+	Format        Format
 }
 
 type Slot struct {
@@ -45,14 +44,6 @@ type class struct {
 
 // NewLayout gives the shortest proof. A row costs a point and a scalar, and a column costs a scalar.
 func NewLayout(bounds []uint64) *Layout { return layOut(bounds, 2) }
-
-// newHalvedLayout takes more columns, since they cost only the prover's time. Those that fill it up are in no slot.
-func newHalvedLayout(bounds []uint64) *Layout {
-	l := layOut(bounds, 8)
-	rounds, left := halving.Shape(l.Columns)
-	l.Columns, l.Halved = left<<rounds, true
-	return l
-}
 
 func layOut(bounds []uint64, rowCost int) *Layout {
 	classes := classify(bounds)
@@ -121,17 +112,8 @@ type parts struct {
 	Left        []byte // the scalars that those leave
 }
 
-// tail returns how many values are in each of the last three parts.
-func (l *Layout) tail() (response, halves, left int) {
-	if !l.Halved {
-		return l.Columns + 2, 0, 0
-	}
-	rounds, left := halving.Shape(l.Columns)
-	return 3, 2 * rounds, left
-}
-
 func (l *Layout) reportSize() int {
-	response, halves, left := l.tail()
+	response, halves, left := l.Format.steps().tail(l)
 	return (len(l.Places)+1)*group.CiphertextSize + (l.Rows+1+halves)*group.PointSize + (l.Rows+1+response+left)*group.ScalarSize
 }
 
@@ -143,7 +125,7 @@ func (l *Layout) Split(report []byte) (parts, error) {
 		head, report = report[:n:n], report[n:]
 		return head
 	}
-	response, halves, left := l.tail()
+	response, halves, left := l.Format.steps().tail(l)
 	return parts{
 		Ciphertexts: next(len(l.Places) * group.CiphertextSize),
 		Commitments: next((l.Rows + 1) * group.PointSize),

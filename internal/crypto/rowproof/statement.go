@@ -25,8 +25,7 @@ type Statement struct {
 	Bounds      []uint64
 	Constraints []Constraint
 	Anchors     []Anchor
-	// Halved asks for the proof that halves its response. For 220 counts that is 3 kB shorter.
-	Halved bool
+	Format      Format
 	// Apart is how many of the ciphertexts, from the first, have randomness that derives from their own counts alone. Another proof about them
 	// then still holds if the later counts change. It is no part of what is proved, and a verifier does not read it.
 	Apart int
@@ -86,10 +85,7 @@ func (s *Statement) Layout() (*Layout, error) {
 	if err := s.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStatement, err)
 	}
-	if s.Halved {
-		return newHalvedLayout(s.Bounds), nil
-	}
-	return NewLayout(s.Bounds), nil
+	return s.Format.steps().layOut(s.Bounds), nil
 }
 
 func (s *Statement) validate() error {

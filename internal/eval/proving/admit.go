@@ -98,7 +98,7 @@ func ofSubmission(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 		}
 		stepped, room = append(stepped, m), room-m.Integer.Size()
 	}
-	m, err := compiled(within.compile, inference.NewModel, spec, layout, stepped...)
+	m, err := compiled(within.compile, inference.Padded, spec, layout, stepped...)
 	if err != nil {
 		return nil, err
 	}

@@ -28,8 +28,10 @@ type Model struct {
 	Counted    *intmodel.Model // what hospitals run
 	operations int             // of that, for each record
 	// These are what one record takes a prover, in operations, and what it takes an evaluator.
-	Assigning    func() int
-	Running      func() time.Duration
+	Assigning func() int
+	Running   func() time.Duration
+	// vouchedIn is the format of the proof for which Due was worked out.
+	vouchedIn    inference.Format
 	bytes        int
 	Layout       counts.Layout
 	Program      *circuit.Program
@@ -118,14 +120,14 @@ func modelOf(within Limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 }
 
 // compiled returns a step model with its circuit. Its Due lacks the version and the digest.
-func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped ...*stepmodel.Model) (_ *Model, err error) {
-	m, counts := &Model{Model: stepped[0], Counted: stepmodel.Counted(layout.Tables, stepped...), Layout: layout}, CountsOf(layout)
+func compiled(program func(*intmodel.Model) (*circuit.Program, error), vouchedIn inference.Format, spec *wire.ChallengeSpec, layout counts.Layout, stepped ...*stepmodel.Model) (_ *Model, err error) {
+	m, counts := &Model{Model: stepped[0], Counted: stepmodel.Counted(layout.Tables, stepped...), Layout: layout, vouchedIn: vouchedIn}, CountsOf(layout)
 	m.ProvedCounts = len(counts)
 	m.Program, err = program(m.Counted)
 	if err != nil {
 		return nil, err
 	}
-	m.Circuit, err = newCircuit(form.Schema(spec), m.Program, counts)
+	m.Circuit, err = inference.NewModel(form.Schema(spec), m.Program, counts)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 // SubjectOf returns all that is fixed before the coin.
 func SubjectOf(f *form.Form, m *Model, features *inference.Enrolment) inference.Subject {
-	return inference.Subject{Context: f.Context(), Enrolment: features, Model: m.Circuit, Strides: form.Strides(f.Tally.Sampling)}
+	return inference.Subject{Context: f.Context(), Enrolment: features, Model: m.Circuit, Strides: form.Strides(f.Tally.Sampling), Format: form.FormatOf(f.Tally).Inference}
 }
 
 // StatementOf says that a report's first ciphertexts hold m's counts on the committed records. It lacks the coin.

@@ -33,7 +33,7 @@ func ofVersion1(within Limits, spec *wire.ChallengeSpec, file []byte, given *wir
 		return nil, err
 	}
 	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.Version1(within.Of(usualBits), m) }
-	m, err := compiled(program, inference.NewVersion1Model, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
+	m, err := compiled(program, inference.Masked, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 // size is the circuit's, with the time to work out each sampled record's values.
 func (m *Model) size(records int, strides inference.Strides) (inference.Size, error) {
 	const perOperation = 2 * time.Nanosecond
-	size, err := m.Circuit.Size(records, strides)
+	size, err := m.Circuit.Size(records, strides, m.vouchedIn)
 	size.Prove += time.Duration(size.Sampled) * time.Duration(m.operations) * perOperation
 	return size, err
 }

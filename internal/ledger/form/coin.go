@@ -52,7 +52,7 @@ func (f *Form) keyAsShared(sharing uint32) (*tally.Key, error) {
 // would then wait for ever. So any hospital may prove every record instead, which needs no coin.
 // It may have seen its sample first, like one that goes absent, so the seal counts such reports and the score's bound allows for them.
 func (f *Form) Exact() *Form {
-	if f.Enrolment.Records > uint64(f.Tally.Proof.GetMostRecords()) {
+	if f.Enrolment.Records > uint64(FormatOf(f.Tally).MostRecords) {
 		return nil
 	}
 	exact := *f

@@ -110,11 +110,11 @@ func (f *Form) expected() (none tally.SentReport, _ error) {
 		if err != nil {
 			return none, err
 		}
-		statement.Halved = f.isHalved()
+		statement.Format = FormatOf(f.Tally).Rows
 		if f.Tally.Proof != nil {
 			statement.Apart = layout.Decrypted()
 		}
-		if f.hasSlack() {
+		if FormatOf(f.Tally).Slack {
 			layout.AddSlack(statement, e.Records)
 		}
 		layout.AddNoise(statement, WidthOf(f.Spec, f.Tally.NoiseWidth))
@@ -129,19 +129,13 @@ func (f *Form) expected() (none tally.SentReport, _ error) {
 		return none, wire.Refuse(wire.Reason_REASON_MALFORMED, "this round has noise of width %d, and its job calls for %d", f.Tally.NoiseWidth, plan.Sigma(round))
 	}
 	statement := plan.Statement(context, round, e.Records)
-	statement.Halved = f.isHalved()
+	statement.Format = FormatOf(f.Tally).Rows
 	return tally.SentReport{Statement: statement, Decrypted: plan.Decrypted(round), Noised: plan.NoisedPlaces(round), Hospital: e.Key}, nil
 }
 
-// isHalved reports whether the row proof halves its response, as it does since version 2.
-func (f *Form) isHalved() bool { return f.Tally.ReportFormat >= 2 }
-
-// hasSlack reports whether the report proves its inequalities, as that on a submission does since version 3.
-func (f *Form) hasSlack() bool { return f.Tally.ReportFormat >= 3 && f.Job == nil }
-
 // Plaintext returns all that a report encrypts, given its counts and their [Form.Noise].
 func (f *Form) Plaintext(counts, noise []uint64) []uint64 {
-	if !f.hasSlack() {
+	if f.Job != nil || !FormatOf(f.Tally).Slack {
 		return slices.Concat(counts, noise)
 	}
 	return slices.Concat(counts, ShapeOf(f.Spec, f.Tally).Slack(counts), noise)

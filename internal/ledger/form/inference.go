@@ -61,7 +61,7 @@ func CanProve(spec *wire.ChallengeSpec) error {
 	case layout.BeforeLanes()+layout.Lanes+layout.Adjustments() > MaxProvedCiphertexts:
 		return fmt.Errorf("a report with a proof of inference has at most %d ciphertexts", MaxProvedCiphertexts)
 	}
-	return inference.Schema{Features: make([]intmodel.Range, RecordWidth(spec)+len(target.TruthScales(spec.Targets))), Rows: layout.AllKinds(), Wide: true}.Validate()
+	return inference.Schema{Features: make([]intmodel.Range, RecordWidth(spec)+len(target.TruthScales(spec.Targets))), Rows: layout.AllKinds()}.Validate()
 }
 
 // Scales returns that of each value in a record, or nil if inference is off. Those of a large record all have the spec's only one.
@@ -85,7 +85,7 @@ func FeatureName(spec *wire.ChallengeSpec, feature int) string {
 // After the challenge's features comes the truth of each number whose error is counted, and of each label with a loss over its classes. No submitted model can read those.
 func Schema(spec *wire.ChallengeSpec) inference.Schema {
 	scales := slices.Concat(Scales(spec), target.TruthScales(spec.Targets))
-	schema := inference.Schema{Features: scale.Ranges(scales), Rows: Layout(spec).AllKinds(), FrontPPM: 1000 * int(spec.RarePerMille), Wide: true, LongPages: spec.LongPages}
+	schema := inference.Schema{Features: scale.Ranges(scales), Rows: Layout(spec).AllKinds(), FrontPPM: 1000 * int(spec.RarePerMille), LongPages: spec.LongPages}
 	for kind := range schema.Rows[0] {
 		if len(spec.RareClasses) > 0 && slices.Contains(spec.RareClasses, uint32(kind%len(spec.Targets[0].Classes))) {
 			schema.Rare = append(schema.Rare, kind)

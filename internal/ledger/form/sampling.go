@@ -72,7 +72,7 @@ func divideUp(a, b uint64) uint64 { return (a + b - 1) / max(b, 1) }
 // SamplingOfSeat returns a tally's own strides, or longer ones if the proof on a set of so many records needs those
 // to fit in a report. So a large hospital thins no other's sample, and no tally has to begin again for a latecomer.
 func SamplingOfSeat(spec *wire.ChallengeSpec, t *wire.Tally, records uint64) *wire.Sampling {
-	room := uint64(t.Proof.GetMostRecords())
+	room := uint64(FormatOf(t).MostRecords)
 	if room == 0 || ProvedRecords(spec, t.Sampling, records) <= room {
 		return t.Sampling
 	}

@@ -20,6 +20,8 @@ const (
 	MaxProvedCiphertexts = 1 << 15
 	// MaxPanelBytes bounds those and the hospitals' anchors together. A verifier reads 32 MiB more, for the rest of a state proof.
 	MaxPanelBytes = 128 << 20
+
+	maxProvedFeatures = 1 << 12
 )
 
 func checkInference(spec *wire.ChallengeSpec) error {
@@ -56,6 +58,8 @@ func CanProve(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("inference can be proved on records of at most %d values", MaxFeatures)
 	case layout.Decrypted()+layout.Lanes > MaxProvedCiphertexts:
 		return fmt.Errorf("a report with a proof of inference has at most %d ciphertexts", MaxProvedCiphertexts)
+	case len(spec.Features) > maxProvedFeatures:
+		return fmt.Errorf("a proof covers 1 to %d features, not %d", maxProvedFeatures, len(spec.Features))
 	}
 	return inference.Schema{Features: make([]intmodel.Range, len(spec.Features)), Rows: layout.AllKinds()}.Validate()
 }

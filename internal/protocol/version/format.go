@@ -12,10 +12,10 @@ type Format struct {
 var (
 	// Reports are hospitals' ciphertexts and row proofs. In 2, the row proof halves its response.
 	// In 3, it also ties totals, errors and losses to the records of their own subgroup.
-	Reports = Format{"reports", []uint32{1, 2, 3}}
+	// In 4, a model of version 1 has the same proof of inference as any other. form.FormatOf chooses among them.
+	Reports = Format{"reports", []uint32{1, 2, 3, 4}}
 	// IntegerModels are the ways from a submitted file to the integer model that is proved.
 	// In 1, everyone converts an ONNX file. In 2, the file is the integer model, and the submission has its cuts.
-	// Each has its own proof of inference, since a model's room in a report is worked out for that when it is submitted.
 	IntegerModels = Format{"integer models", []uint32{1, 2}}
 	// Figures are the formulas that turn published counts into figures and ranks.
 	// In 3, intervals hold a figure's whole range under noise and allow for the grid, and bounds allow for noise.

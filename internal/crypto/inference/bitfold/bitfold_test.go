@@ -14,10 +14,9 @@ import (
 // enough of them to overflow an int64 if the limbs were never reduced.
 func TestFoldAgreesWithTheDefinition(t *testing.T) {
 	const words, folds = 5, 3 * mostFolds
-	y, f, one := group.RandomScalar(), scalars.Random(64*words), new(group.Scalar)
+	y, f, one := group.RandomScalar(), make([]group.Scalar, 64*words), new(group.Scalar)
 	workers := parallel.New(t.Context(), 2)
 	a, weights := New(y, len(f)), scalars.Powers(y, len(f)+1)[1:]
-	a.Mask(f)
 	q := func(f []group.Scalar, one *group.Scalar) *group.Scalar {
 		weighted := scalars.Times(f, weights)
 		return new(group.Scalar).Subtract(scalars.Dot(weighted, f), scalars.Product(one, scalars.Total(weighted)))

@@ -26,10 +26,8 @@ type attack struct {
 // several records. The outcome of a record whose features are all least is 1.
 func target(t testing.TB) *fixture {
 	f := newFixture(t, scene{records: 200, front: true, strides: inference.Strides{Front: 2, Rest: 3}, program: toyProgram(toyFeatures[:4], 3, 1, 0), features: toyFeatures[:4]})
-	for _, f := range f.inBothVersions() {
-		if l := must(f.Layout()); len(l.Pages) != 3 || l.Run < 2 || l.Chunks < 2 {
-			t.Fatalf("the layout has %d pages, and %d chunks of %d", len(l.Pages), l.Chunks, l.Run)
-		}
+	if l := must(f.Layout()); len(l.Pages) != 3 || l.Run < 2 || l.Chunks < 2 {
+		t.Fatalf("the layout has %d pages, and %d chunks of %d", len(l.Pages), l.Chunks, l.Run)
 	}
 	return f
 }
@@ -291,19 +289,16 @@ var allAttacks = slices.Concat(countAttacks, sampleAttacks, orderAttacks)
 
 func TestTheForgerPassesWhenItIsHonest(t *testing.T) {
 	for _, f := range []*fixture{target(t), threeTables(t), newFixture(t, scene{records: 70, rows: 30, outcomes: 10, spare: 2000, strides: inference.Strides{Front: 7, Rest: 7}})} {
-		for _, f := range f.inBothVersions() {
-			item := forge(f, nil, mistake{})
-			if err := inference.Verify(item.Statement, item.Proof); err != nil {
-				t.Error(err)
-			}
+		item := forge(f, nil, mistake{})
+		if err := inference.Verify(item.Statement, item.Proof); err != nil {
+			t.Error(err)
 		}
 	}
 }
 
 func TestForgeriesAreRefused(t *testing.T) {
-	for _, f := range target(t).inBothVersions() {
-		refuse(t, f, allAttacks)
-	}
+	f := target(t)
+	refuse(t, f, allAttacks)
 	refuse(t, target(t), openingAttacks)
 }
 
@@ -323,18 +318,17 @@ func TestForgeriesOfAHalvedAnswerAreRefused(t *testing.T) {
 
 func refuse(t *testing.T, f *fixture, attacks []attack) {
 	for _, a := range attacks {
-		t.Run(f.Model.Protocol()+": "+a.name, func(t *testing.T) {
+		t.Run(a.name, func(t *testing.T) {
 			t.Parallel()
 			item, value := forgeWithValue(f, a.cheats, mistake{})
-			if err := inference.Verify(item.Statement, item.Proof); !errors.Is(err, refusal(f.Model, a.want)) {
+			if err := inference.Verify(item.Statement, item.Proof); !errors.Is(err, refusal(a.want)) {
 				t.Errorf("got %v, want %v", err, a.want)
 			}
 			// The verifier cannot tell a false claim from a false commitment, but the forger can.
-			if v := must(inference.NewVerifier(item.Statement, item.Proof, false)); value != nil {
-				must(v.Equations())
-				if isFalse := v.Value.Equal(value) == 0; isFalse != (a.want == inference.ErrSumcheck) {
-					t.Errorf("the claims are false: %v, and the flaw was to be: %v", isFalse, a.want)
-				}
+			v := must(inference.NewVerifier(item.Statement, item.Proof, false))
+			must(v.Equations())
+			if isFalse := v.Value.Equal(value) == 0; isFalse != (a.want == inference.ErrSumcheck) {
+				t.Errorf("the claims are false: %v, and the flaw was to be: %v", isFalse, a.want)
 			}
 			if a.fools == (mistake{}) {
 				return
@@ -363,13 +357,11 @@ var moves = map[string]func(f *fixture, s *inference.Statement){
 		p := *f.Model.Program
 		p.Encoding = []byte("another")
 		s.Model = must(inference.NewModel(f.schema, &p, f.Model.Counts))
-		s.Model.Version1 = f.Model.Version1
 	},
 	"other counts": func(f *fixture, s *inference.Statement) {
 		counts := slices.Clone(f.Model.Counts)
 		counts[0], counts[1] = counts[1], counts[0]
 		s.Model = must(inference.NewModel(f.schema, f.Model.Program, counts))
-		s.Model.Version1 = f.Model.Version1
 	},
 	"another enrolment of the same records": func(f *fixture, s *inference.Statement) {
 		s.Enrolment = must(Enrol(context.Background(), f.schema, nil, f.features, f.rows, [32]byte{2}, 1)).Enrolment()
@@ -381,33 +373,31 @@ var moves = map[string]func(f *fixture, s *inference.Statement){
 
 // The proof is exact and has no front, so neither the coin nor the front's stride moves its sample.
 func TestAProofCannotBeMoved(t *testing.T) {
-	both := newFixture(t, scene{}).inBothVersions()
-	for n, f := range both {
-		item := f.honest(t)
-		inOther := *item.Statement
-		inOther.Model = both[1-n].Model
-		if inference.Verify(&inOther, item.Proof) == nil {
-			t.Error("a proof passed in the other version")
-		}
-		for name, move := range moves {
-			s := *item.Statement
-			move(f, &s)
-			if err := inference.Verify(&s, item.Proof); !errors.Is(err, refusal(f.Model, inference.ErrSumcheck)) {
-				t.Errorf("%s: got %v", name, err)
-			}
+	f := newFixture(t, scene{})
+	item := f.honest(t)
+	inOther := *item.Statement
+	inOther.Format = inference.Masked
+	if inference.Verify(&inOther, item.Proof) == nil {
+		t.Error("a proof passed in the other version")
+	}
+	for name, move := range moves {
+		s := *item.Statement
+		move(f, &s)
+		if err := inference.Verify(&s, item.Proof); !errors.Is(err, refusal(inference.ErrSumcheck)) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
 
 func TestEveryValueOfAProofMatters(t *testing.T) {
-	for _, f := range target(t).inBothVersions() {
-		everyValueMatters(t, f)
-	}
+	everyValueMatters(t, target(t).honest(t))
+	old := readVectors(t)[1]
+	everyValueMatters(t, must(old.item(old.Proofs[0])))
 }
 
-func everyValueMatters(t *testing.T, f *fixture) {
-	item, items := f.honest(t), []inference.Item{}
-	points := len(f.set.Pages) + must(f.Layout()).Messages().Points
+func everyValueMatters(t *testing.T, item inference.Item) {
+	l, items := must(item.Statement.Layout()), []inference.Item{}
+	points := len(l.Pages) + l.Messages().Points
 	for n := range len(item.Proof) / 32 {
 		other := group.RandomScalar().Bytes()
 		if n < points {

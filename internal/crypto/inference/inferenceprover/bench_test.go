@@ -67,7 +67,7 @@ func BenchmarkProve(b *testing.B) {
 		for _, size := range [][2]int{{11_686, 250}, {50_000, 250}, {467_448, 250}, {5000, 1}} {
 			b.Run(fmt.Sprintf("%d at stride %d", size[0], size[1]), func(b *testing.B) {
 				f := benchFixture(b, size[0], classes, size[1], p)
-				outcomes, want := f.outcomes(), must(f.Model.Size(size[0], f.Strides))
+				outcomes, want := f.outcomes(), must(f.Model.Size(size[0], f.Strides, inference.Padded))
 				s, randomness := f.statement(f.count(outcomes), [32]byte{})
 				var committing time.Duration
 				for b.Loop() {
@@ -99,7 +99,7 @@ func BenchmarkScore(b *testing.B) {
 			proof := must(Prove(b.Context(), s, must(f.set.CommitTo(b.Context(), f.Subject, outcomes, 1)), randomness, 1))
 			proving += time.Since(start)
 			items, bytes = append(items, inference.Item{Statement: s, Proof: proof}), bytes+len(proof)
-			expected += must(f.Model.Size(records, f.Strides)).Verify
+			expected += must(f.Model.Size(records, f.Strides, inference.Padded)).Verify
 		}
 		for _, batch := range []int{40, 10, 4} {
 			b.Run(fmt.Sprint("in batches of ", batch), func(b *testing.B) {

@@ -101,13 +101,6 @@ func (p *prover) foldChunks() error {
 	f := p.f[:p.Length()]
 	delta, bits, firstLink, firstForm := p.Delta.Expand(p.Run), bitfold.New(p.Y, len(f)), p.pad(inference.LinkPad), p.pad(inference.ChunksPad)
 	p.gates = newSides(p.GateSides())
-	if p.Model.Version1 {
-		if err := p.startGates(delta); err != nil {
-			return err
-		}
-		bits.Mask(f)
-		firstLink, firstForm = p.linkOfChunk(), p.formOfMask()
-	}
 	p.maskLinkBlinder = group.RandomScalar()
 	p.out.Points("M", pedersenprover.CommitValues([]group.Scalar{*firstLink}, []group.Scalar{*p.maskLinkBlinder})...)
 	p.out.Scalars("q", firstForm.Add(firstForm, &p.chunkPads[0]))

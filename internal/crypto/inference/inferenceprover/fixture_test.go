@@ -98,7 +98,7 @@ var testKey = new(group.Point).ScalarBaseMult(group.ScalarFromUint64(20270104))
 func newFixture(t testing.TB, s scene) *fixture {
 	t.Helper()
 	records, random := cmp.Or(s.records, 150), rand.New(rand.NewPCG(1, uint64(s.records)))
-	f := &fixture{schema: inference.Schema{Features: toyFeatures, Rows: []int{cmp.Or(s.rows, 4)}, Wide: true, LongPages: s.longPages}}
+	f := &fixture{schema: inference.Schema{Features: toyFeatures, Rows: []int{cmp.Or(s.rows, 4)}, LongPages: s.longPages}}
 	if s.features != nil {
 		f.schema.Features = s.features
 	}
@@ -131,16 +131,9 @@ func newFixture(t testing.TB, s scene) *fixture {
 	return f
 }
 
-// inBothVersions returns the fixture, and the same with the proofs of version 1.
-func (f *fixture) inBothVersions() []*fixture {
-	old := *f
-	old.Model = must(inference.NewVersion1Model(f.schema, f.Model.Program, f.Model.Counts))
-	return []*fixture{f, &old}
-}
-
-// refusal returns what the model's verifier says where that of version 1 says err.
-func refusal(m *inference.Model, err error) error {
-	if err == inference.ErrSumcheck && !m.Version1 {
+// refusal returns what the verifier says of a flaw. It cannot tell a false claim from a false commitment.
+func refusal(err error) error {
+	if err == inference.ErrSumcheck {
 		return inference.ErrOpening
 	}
 	return err

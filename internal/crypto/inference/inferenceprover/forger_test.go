@@ -8,10 +8,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/ipa"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen/pedersenprover"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck/sumcheckprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
@@ -45,7 +43,7 @@ func (t flawed) Challenge(label string) *group.Scalar {
 }
 
 func (m mistake) transcript(s *inference.Statement, commitment []byte) flawed {
-	t, digest := flawed{s.Model.NewTranscript(), m}, s.DigestOf(commitment)
+	t, digest := flawed{s.Format.NewTranscript(), m}, s.DigestOf(commitment)
 	t.Append("commitment", digest[:])
 	t.Append("model", s.Model.Digest[:])
 	t.Append("coin", s.Coin[:])
@@ -231,7 +229,7 @@ func forge(fixture *fixture, cheats cheats, flaw mistake) inference.Item {
 	return item
 }
 
-// forgeWithValue also returns the true ⟨f, φ⟩, except in version 1.
+// forgeWithValue also returns the true ⟨f, φ⟩.
 func forgeWithValue(fixture *fixture, cheats cheats, flaw mistake) (_ inference.Item, value *group.Scalar) {
 	s, _ := fixture.statement(make([]uint64, len(fixture.Model.Counts)), [32]byte{9})
 	f := &forger{
@@ -252,11 +250,7 @@ func forgeWithValue(fixture *fixture, cheats cheats, flaw mistake) (_ inference.
 	f.commitAll()
 	gates := f.foldChunks()
 	f.proveCounts()
-	if f.Model.Version1 {
-		f.openInVersion1(gates, f.foldPages())
-	} else {
-		value = f.open(gates, f.foldPages())
-	}
+	value = f.open(gates, f.foldPages())
 	proof := f.out.Proof()
 	for at, encoded := range f.replaced {
 		copy(proof[32*at:], encoded)
@@ -321,11 +315,7 @@ func (f *forger) difference(index int) *group.Scalar {
 
 // commitAll sends the first five messages.
 func (f *forger) commitAll() {
-	if f.Model.Version1 {
-		f.sendPoints("mask", make([]group.Point, f.Strips())...)
-	} else {
-		f.sendPoints("pads", make([]group.Point, 3)...)
-	}
+	f.sendPoints("pads", make([]group.Point, 3)...)
 	f.before("C")
 	chunks := make([]group.Point, f.ChunkStrips()*f.Chunks)
 	for k, w := range f.w {
@@ -490,40 +480,6 @@ func (f *forger) foldPages() (folded sides) {
 func fitting(claim int) string { return fmt.Sprint("fit claim ", claim) }
 
 var alone = parallel.New(context.Background(), 1)
-
-// openInVersion1 sends the truth about f from here on, unless a cheat spoils it.
-func (f *forger) openInVersion1(chunks, pages sides) {
-	n := f.Length()
-	bits, gates := sides{chunks.left[:n], chunks.right[:n]}, sides{chunks.left[n:], chunks.right[n:]}
-	f.sendScalars("bits", f.spoiled("bits", *bits.value())...)
-	var points [3][]group.Scalar
-	for n, s := range []sides{bits, gates, pages} {
-		points[n] = must(sumcheckprover.Prove(alone, f.out, s.left, s.right))
-		sent := []group.Scalar{s.left[0], s.right[0]}
-		for side := range sent {
-			if _, fit := f.cheats[fitting(2*n+side)]; fit {
-				// Each round multiplies the error in the claim by its challenge.
-				short := []group.Scalar{f.ofChunks, f.ofChunks, f.unfolded}[n]
-				for j := range points[n] {
-					short.Multiply(&short, &points[n][j])
-				}
-				sent[side].Subtract(&sent[side], over(&short, &sent[1-side]))
-			}
-		}
-		f.sendScalars("sides", sent...)
-	}
-	phi, values := make([]group.Scalar, len(f.f)), slices.Clone(f.f)
-	must(0, writeOut(f.NewFunction(points[0], points[1], points[2], scalars.Powers(f.out.Challenge("theta"), inference.Claims)), alone, phi))
-	z := must(sumcheckprover.Prove(alone, f.out, values, phi))
-	f.sendScalars("opening", values[0], group.Scalar{})
-	split, strip := len(z)-scalars.Variables(f.Width), make([]group.Scalar, f.Width)
-	for t, by := range scalars.Eq(z[:split])[:f.Strips()] {
-		scalars.AddScaled(strip, &by, f.f[t*f.Width:])
-	}
-	if err := ipa.Prove(alone, f.out, strip, z[split:]); err != nil {
-		panic(err)
-	}
-}
 
 func recordOf(m *inference.Model, bits []group.Scalar) *inference.ScalarRecord {
 	r := m.BorrowRecord()

@@ -27,28 +27,27 @@ func TestHonestProofsPass(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(s.records, s.strides), func(t *testing.T) {
 			t.Parallel()
-			for _, f := range newFixture(t, s).inBothVersions() {
-				c := must(f.set.Commit(t.Context(), f.Subject, 3))
-				if !slices.Equal(c.Outcomes(), f.outcomes()) {
-					t.Fatal("the commitment's outcomes are not the model's")
-				}
-				statement, randomness := f.statement(f.count(c.Outcomes()), [32]byte{1})
-				proof := must(ProveUnchecked(On(t.Context(), 3), statement, c, randomness))
+			f := newFixture(t, s)
+			c := must(f.set.Commit(t.Context(), f.Subject, 3))
+			if !slices.Equal(c.Outcomes(), f.outcomes()) {
+				t.Fatal("the commitment's outcomes are not the model's")
+			}
+			statement, randomness := f.statement(f.count(c.Outcomes()), [32]byte{1})
+			proof := must(ProveUnchecked(On(t.Context(), 3), statement, c, randomness))
 
-				// A verifier has only bytes.
-				statement.Enrolment = must(inference.ParseEnrolment(f.schema, s.records, f.Enrolment.Bytes()))
-				if err := inference.Verify(statement, proof); err != nil {
-					t.Fatal(err)
-				}
-				if must(inference.Digest(statement.Subject, proof)) != c.Digest() {
-					t.Error("the proof's digest is not the commitment's")
-				}
-				if size := must(f.Model.Size(s.records, f.Strides)); size.Bytes != len(proof) {
-					t.Errorf("the proof has %d bytes, and was to have %d", len(proof), size.Bytes)
-				}
-				if size := must(f.schema.EnrolmentSize(s.records)); size != len(f.Enrolment.Bytes()) {
-					t.Errorf("the enrolment has %d bytes, and was to have %d", len(f.Enrolment.Bytes()), size)
-				}
+			// A verifier has only bytes.
+			statement.Enrolment = must(inference.ParseEnrolment(f.schema, s.records, f.Enrolment.Bytes()))
+			if err := inference.Verify(statement, proof); err != nil {
+				t.Fatal(err)
+			}
+			if must(inference.Digest(statement.Subject, proof)) != c.Digest() {
+				t.Error("the proof's digest is not the commitment's")
+			}
+			if size := must(f.Model.Size(s.records, f.Strides, inference.Padded)); size.Bytes != len(proof) {
+				t.Errorf("the proof has %d bytes, and was to have %d", len(proof), size.Bytes)
+			}
+			if size := must(f.schema.EnrolmentSize(s.records)); size != len(f.Enrolment.Bytes()) {
+				t.Errorf("the enrolment has %d bytes, and was to have %d", len(f.Enrolment.Bytes()), size)
 			}
 		})
 	}
@@ -137,5 +136,15 @@ func TestEnrolRefusesRecordsThatDoNotFit(t *testing.T) {
 		if _, err := Enrol(t.Context(), schema, nil, c.features, c.rows, [32]byte{}, 1); !errors.Is(err, c.want) {
 			t.Errorf("%v with rows %v: got %v, want %v", c.features, c.rows, err, c.want)
 		}
+	}
+}
+
+func TestNoProofIsMadeInAnOldFormat(t *testing.T) {
+	f := newFixture(t, scene{})
+	c := must(f.set.Commit(t.Context(), f.Subject, 1))
+	s, randomness := f.statement(f.count(c.Outcomes()), [32]byte{})
+	s.Format = inference.Masked
+	if _, err := Prove(t.Context(), s, c, randomness, 1); !errors.Is(err, inference.ErrStatement) {
+		t.Errorf("got %v", err)
 	}
 }

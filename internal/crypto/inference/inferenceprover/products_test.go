@@ -38,7 +38,7 @@ func TestAFalseProductIsRefused(t *testing.T) {
 				t.Errorf("%s: the true product is refused", name)
 			}
 			item := forge(fixture, cheats{"enrolment": (*forger).borrowWires}, mistake{})
-			if err := inference.Verify(item.Statement, item.Proof); !errors.Is(err, refusal(fixture.Model, inference.ErrSumcheck)) {
+			if err := inference.Verify(item.Statement, item.Proof); !errors.Is(err, refusal(inference.ErrSumcheck)) {
 				t.Errorf("%s: a false product gives %v", name, err)
 			}
 		}

@@ -12,6 +12,7 @@ package inferenceprover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -112,13 +113,14 @@ func Prepare(s inference.Subject) error {
 		return err
 	}
 	pedersenprover.Prepare(min(l.Width, max(l.Length(), l.PageSize)))
-	if !l.Model.Version1 {
-		openingprover.Prepare(l.Width)
-	}
+	openingprover.Prepare(l.Width)
 	return nil
 }
 
 func newProver(s *inference.Statement, c *Commitment, randomness []group.Scalar, workers parallel.Pool) (*prover, error) {
+	if s.Format != inference.Padded {
+		return nil, fmt.Errorf("%w: it asks for a format that is no longer made", inference.ErrStatement)
+	}
 	known, err := s.Decode()
 	if err != nil {
 		return nil, err
@@ -130,14 +132,10 @@ func newProver(s *inference.Statement, c *Commitment, randomness []group.Scalar,
 }
 
 func (p *prover) stages() [][]func() error {
-	first, last := p.commitPads, p.open
-	if p.Model.Version1 {
-		first, last = p.commitMasks, p.openInVersion1
-	}
 	return [][]func() error{
-		Committing: {first, p.commitChunks, p.commitCounts, p.commitReciprocals},
+		Committing: {p.commitPads, p.commitChunks, p.commitCounts, p.commitReciprocals},
 		Folding:    {p.foldChunks, p.sumPages, p.foldPages},
-		Opening:    {last},
+		Opening:    {p.open},
 	}
 }
 
@@ -194,13 +192,8 @@ func (s sides) add(r *group.Scalar, t sides) {
 // strip returns the entries of f that are in use in strip t.
 func (p *prover) strip(t int) []group.Scalar { return p.f[t*p.Width:][:p.Used(t)] }
 
-// pad returns one of the first pads. In version 1 the mask does their work, and they are 0.
-func (p *prover) pad(n int) *group.Scalar {
-	if p.Model.Version1 {
-		return new(group.Scalar)
-	}
-	return new(p.strip(p.PadStrip())[n])
-}
+// pad returns one of the first pads.
+func (p *prover) pad(n int) *group.Scalar { return new(p.strip(p.PadStrip())[n]) }
 
 // commitPads commits to the strip of the pads, and to the pad with which each fold starts. The rest of f starts as 0.
 func (p *prover) commitPads() error {

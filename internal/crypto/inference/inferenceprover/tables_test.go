@@ -75,9 +75,8 @@ var tableAttacks = []attack{
 }
 
 func TestForgeriesInFurtherTablesAreRefused(t *testing.T) {
-	for _, f := range threeTables(t).inBothVersions() {
-		refuse(t, f, tableAttacks)
-	}
+	f := threeTables(t)
+	refuse(t, f, tableAttacks)
 }
 
 func TestSeveralTablesAreProvedTogether(t *testing.T) {
@@ -85,7 +84,7 @@ func TestSeveralTablesAreProvedTogether(t *testing.T) {
 	c := must(f.set.Commit(t.Context(), f.Subject, 2))
 	s, randomness := f.statement(f.count(c.Outcomes()), [32]byte{3})
 	proof, err := Prove(t.Context(), s, c, randomness, 2)
-	if size := must(f.Model.Size(200, f.Strides)); err != nil || len(proof) != size.Bytes {
+	if size := must(f.Model.Size(200, f.Strides, inference.Padded)); err != nil || len(proof) != size.Bytes {
 		t.Errorf("a proof of %d bytes, where %d were expected: %v", len(proof), size.Bytes, err)
 	}
 	outcomes := f.outcomes()

@@ -36,7 +36,7 @@ type vectorSet struct {
 	Bounds   []boundVector   `json:"bounds"`
 	Pages    []pageVector    `json:"pages"`
 
-	version1 bool
+	format inference.Format
 }
 
 type circuitVector struct {
@@ -112,7 +112,7 @@ type pageVector struct {
 }
 
 func (v pageVector) pageSize() int {
-	schema := inference.Schema{Features: slices.Repeat(toyFeatures[4:5], v.Features), Rows: slices.Repeat([]int{2}, v.Tables), FrontPPM: v.FrontPPM, Wide: true}
+	schema := inference.Schema{Features: slices.Repeat(toyFeatures[4:5], v.Features), Rows: slices.Repeat([]int{2}, v.Tables), FrontPPM: v.FrontPPM}
 	if v.FrontPPM > 0 {
 		schema.Rare = []int{1}
 	}
@@ -181,7 +181,7 @@ func (set *vectorSet) add(name string, item inference.Item, want error) *proofVe
 		}
 	}
 	for result, err := range results {
-		if err == refusal(s.Model, want) {
+		if err == refusal(want) {
 			v.Result, v.Hunts = result, "a verifier that skips or loosens the check called "+result
 		}
 	}
@@ -195,12 +195,12 @@ func (set *vectorSet) add(name string, item inference.Item, want error) *proofVe
 
 // item fails if the vector's flaw is one that is found before its proof is read.
 func (set *vectorSet) item(v proofVector) (inference.Item, error) {
-	schema := inference.Schema{Features: convert(v.Features, func(r [2]int32) intmodel.Range { return intmodel.Range{Min: r[0], Max: r[1]} }), Rows: v.Rows, Rare: v.Rare, FrontPPM: v.FrontPPM, Wide: true, LongPages: v.LongPages}
+	schema := inference.Schema{Features: convert(v.Features, func(r [2]int32) intmodel.Range { return intmodel.Range{Min: r[0], Max: r[1]} }), Rows: v.Rows, Rare: v.Rare, FrontPPM: v.FrontPPM, LongPages: v.LongPages}
 	var program *circuit.Program
 	switch {
 	case v.Model != nil:
 		build := compile.ModelWithin
-		if set.version1 {
+		if set.format == inference.Masked {
 			build = compile.Version1
 		}
 		program = must(build(inference.MaxBits, must(intmodel.Decode(v.Model))))
@@ -213,9 +213,8 @@ func (set *vectorSet) item(v proofVector) (inference.Item, error) {
 	if err != nil {
 		return inference.Item{}, errors.Join(inference.ErrStatement, err)
 	}
-	model.Version1 = set.version1
 	enrolment, err := inference.ParseEnrolment(schema, v.Records, v.Enrolment)
-	subject := inference.Subject{Context: v.Context, Enrolment: enrolment, Model: model, Strides: inference.Strides{Front: v.FrontStride, Rest: v.RestStride}}
+	subject := inference.Subject{Context: v.Context, Enrolment: enrolment, Model: model, Strides: inference.Strides{Front: v.FrontStride, Rest: v.RestStride}, Format: set.format}
 	return inference.Item{Statement: &inference.Statement{Subject: subject, Coin: [32]byte(v.Coin), Key: [32]byte(v.Key), Ciphertexts: v.Ciphertexts}, Proof: v.Proof}, err
 }
 
@@ -372,7 +371,7 @@ func makeVectors(t *testing.T) *vectorSet {
 }
 
 func readVectors(tb testing.TB) []*vectorSet {
-	sets := []*vectorSet{{}, {version1: true}}
+	sets := []*vectorSet{{}, {format: inference.Masked}}
 	for n, set := range sets {
 		vectors.Read(tb, vectorFiles[n], set)
 	}
@@ -430,8 +429,9 @@ func (set *vectorSet) check(t *testing.T) {
 // A hospital must be able to make its enrolment and its commitments again, and a proof
 // that passes, with any later version and on any processor.
 func TestVectorsCanBeMadeAgain(t *testing.T) {
-	for n, f := range newFixture(t, firstScene).inBothVersions() {
-		frozen := readVectors(t)[n].Proofs[0]
+	f := newFixture(t, firstScene)
+	for _, set := range readVectors(t) {
+		frozen := set.Proofs[0]
 		if !bytes.Equal(f.Enrolment.Bytes(), frozen.Enrolment) {
 			t.Error("the same records and seed now give another enrolment")
 		}

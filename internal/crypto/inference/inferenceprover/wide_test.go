@@ -14,35 +14,12 @@ func TestImagesAndSignalsOf100000RecordsFitInAnEnrolment(t *testing.T) {
 		"12 × 1,000 numbers":           slices.Repeat([]intmodel.Range{{Min: -8e6, Max: 8e6}}, 12_000),
 		"3 × 64 × 64 other than bytes": slices.Repeat([]intmodel.Range{{Min: -8e6, Max: 8e6}}, 3*64*64),
 	} {
-		schema := inference.Schema{Features: features, Rows: []int{10}, Wide: true}
+		schema := inference.Schema{Features: features, Rows: []int{10}}
 		for _, records := range []int{1, 700, 2500, 40_000, 100_000} {
 			if size := must(schema.EnrolmentSize(records)); size > inference.MaxEnrolmentSize {
 				t.Errorf("%d records of %s take %d bytes", records, name, size)
 			}
 		}
-		schema.Wide = false
-		if schema.Validate() == nil {
-			t.Errorf("version 1 would take %s", name)
-		}
-	}
-}
-
-// The rules of version 1 must go on refusing what they did, and what they took must keep its enrolment.
-func TestAWideSchemaChangesOnlyEnrolmentsThatWereTooLarge(t *testing.T) {
-	narrow := inference.Schema{Features: slices.Repeat([]intmodel.Range{{Min: -8e6, Max: 8e6}}, 4000), Rows: []int{2}}
-	wide, changed := narrow, 0
-	wide.Wide = true
-	for records := 1; records < 1<<20; records += records/3 + 1 {
-		before, now := must(narrow.EnrolmentSize(records)), must(wide.EnrolmentSize(records))
-		if (before == now) != (before <= inference.MaxEnrolmentSize) {
-			t.Errorf("%d records took %d bytes, and take %d", records, before, now)
-		}
-		if before != now {
-			changed++
-		}
-	}
-	if changed == 0 {
-		t.Error("no set was too large")
 	}
 }
 

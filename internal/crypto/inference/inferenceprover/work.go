@@ -41,7 +41,7 @@ func WorkOf(m *inference.Model, records int, strides inference.Strides, operatio
 	if err != nil {
 		return w, err
 	}
-	l, err := inference.NewLayout(p, m, strides)
+	l, err := inference.NewLayout(p, m, strides, inference.Padded)
 	if err != nil {
 		return w, err
 	}
@@ -88,15 +88,7 @@ func WorkOf(m *inference.Model, records int, strides inference.Strides, operatio
 		Serial:   time.Millisecond + 2*ofCircuit + inference.Each(points+2*len(m.Counts), 900) + inference.Each(l.JointCounts(), 200),
 		Parallel: 2*ofCircuit + inference.Each(l.Width, 2500) + inference.Each(l.Length(), 50),
 	}
-	if m.Version1 {
-		masked := l.Length() + inference.Columns*p.PageSize + l.JointCounts()
-		w.Stages[Committing].Parallel += inference.Each(masked, 800)
-		w.Stages[Folding].Serial += inference.Each(l.Length(), 100)
-		w.Stages[Folding].Parallel += inference.Each(l.Run, ofCircuit)
-		w.Stages[Opening].Serial += inference.Each(l.Width, 2400)
-	} else {
-		w.Stages[Opening].Serial += inference.Each(l.Width/opening.Blocks(l.Width), 9000)
-	}
+	w.Stages[Opening].Serial += inference.Each(l.Width/opening.Blocks(l.Width), 9000)
 	return w, nil
 }
 

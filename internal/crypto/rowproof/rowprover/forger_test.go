@@ -120,7 +120,7 @@ func (f *forger) report() []byte {
 		}
 	}
 	beta, rho := *scalars.Dot(f.c.U, f.beta), plus(f.rStar, *scalars.Dot(f.c.W, f.r))
-	if f.layout.Halved {
+	if f.layout.Format == rowproof.Halved {
 		return slices.Concat(ciphertexts, commitments, mask, q, f.halve(response, beta, rho))
 	}
 	last := appendScalars(nil, append(response, beta, rho)...)

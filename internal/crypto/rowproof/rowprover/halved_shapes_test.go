@@ -12,7 +12,7 @@ import (
 func TestNoLiarPassesAHalvedProofOfAnyShape(t *testing.T) {
 	random, roundsSeen := rand.New(rand.NewPCG(49, 0)), map[int]bool{}
 	for shape := range 36 {
-		s, w := &rowproof.Statement{Halved: true}, Witness{}
+		s, w := &rowproof.Statement{Format: rowproof.Halved}, Witness{}
 		for range 1 + shape%12 {
 			bound := uint64(1)<<random.IntN(1+shape%32) + random.Uint64N(2)
 			for range 1 + random.IntN(3) {

@@ -12,7 +12,7 @@ import (
 // halvedForger has the sample's statement with more counts, for two rows, two halvings, and a column in no slot.
 func halvedForger() *forger {
 	s, w := sample()
-	s.Bounds, w.Counts, s.Halved = append(s.Bounds, 2000, 2000), append(w.Counts, 2000, 1023), true
+	s.Bounds, w.Counts, s.Format = append(s.Bounds, 2000, 2000), append(w.Counts, 2000, 1023), rowproof.Halved
 	return newForger(s, w)
 }
 
@@ -165,7 +165,7 @@ func halvedVectors() (vectors []vector) {
 	}
 	f = newForger(&rowproof.Statement{Bounds: []uint64{rowproof.MaxBound}}, Witness{Counts: []uint64{7}})
 	whole := f.report()
-	f.statement.Halved = true
+	f.statement.Format = rowproof.Halved
 	vectors = append(vectors, newVector("a whole response", "length", "taking the format from the report", f.item(whole)))
 	return slices.Concat(validVectors(true), vectors, cheatingVectors(halvedForger))
 }

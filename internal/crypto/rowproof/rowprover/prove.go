@@ -180,7 +180,7 @@ func (p *prover) respond(c *rowproof.Challenges, openings []rowproof.Opening) []
 	for j := range openings {
 		scalars.AddProduct(&rho, &c.W[j], &openings[j].Randomness)
 	}
-	if c.Layout.Halved {
+	if c.Layout.Format == rowproof.Halved {
 		return halve(c, f, *scalars.Dot(c.U, p.beta), rho)
 	}
 	return appendScalars(appendScalars(nil, f...), *scalars.Dot(c.U, p.beta), rho)

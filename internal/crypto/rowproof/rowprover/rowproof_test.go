@@ -104,7 +104,7 @@ var anyBound = rapid.OneOf(rapid.Uint64Range(1, rowproof.MaxBound), rapid.Sample
 func drawTrue(t *rapid.T, key *rowproof.Key) (*rowproof.Statement, Witness) {
 	bounds := rapid.SampledFrom(rapid.SliceOfN(anyBound, 1, 2).Draw(t, "different bounds"))
 	s := &rowproof.Statement{Context: rapid.SliceOf(rapid.Byte()).Draw(t, "context"), Bounds: rapid.SliceOfN(bounds, 1, 8).Draw(t, "bounds")}
-	s.Halved = rapid.Bool().Draw(t, "halved")
+	s.Format = formatOf(rapid.Bool().Draw(t, "halved"))
 	var w Witness
 	for _, bound := range s.Bounds {
 		w.Counts = append(w.Counts, rapid.Uint64Range(0, bound).Draw(t, "count"))

@@ -16,7 +16,7 @@ func generateVectors() []vector {
 
 func validVectors(halved bool) (vectors []vector) {
 	add := func(name, hunts string, s *rowproof.Statement, w Witness, changes ...func(*forger)) {
-		s.Halved = halved
+		s.Format = formatOf(halved)
 		f := newForger(s, w)
 		for _, change := range changes {
 			change(f)

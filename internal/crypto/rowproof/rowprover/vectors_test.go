@@ -76,7 +76,7 @@ var results = map[string]error{
 
 func newVector(name, result, hunts string, item rowproof.Item) vector {
 	s := item.Statement
-	v := vector{Name: name, Hunts: hunts, Result: result, Key: item.Key.Encoded, Context: s.Context, Bounds: s.Bounds, Halved: s.Halved, Report: item.Report}
+	v := vector{Name: name, Hunts: hunts, Result: result, Key: item.Key.Encoded, Context: s.Context, Bounds: s.Bounds, Halved: s.Format == rowproof.Halved, Report: item.Report}
 	for _, c := range s.Constraints {
 		vc := vectorConstraint{Total: c.Total}
 		for _, term := range c.Terms {
@@ -95,7 +95,7 @@ func (v vector) item() (rowproof.Item, error) {
 	if err := pk.Decode(v.Key); err != nil {
 		return rowproof.Item{}, err
 	}
-	s := &rowproof.Statement{Context: v.Context, Bounds: v.Bounds, Halved: v.Halved}
+	s := &rowproof.Statement{Context: v.Context, Bounds: v.Bounds, Format: formatOf(v.Halved)}
 	for _, vc := range v.Constraints {
 		c := rowproof.Constraint{Total: vc.Total}
 		for _, term := range vc.Terms {
@@ -165,4 +165,11 @@ func TestVectors(t *testing.T) {
 			}
 		}
 	}
+}
+
+func formatOf(halved bool) rowproof.Format {
+	if halved {
+		return rowproof.Halved
+	}
+	return rowproof.Whole
 }

@@ -37,7 +37,7 @@ func TestEveryTallyLeavesRoomForEveryHospitalThatOwesIt(t *testing.T) {
 		for _, duty := range lt.Must(c.View().Hospital(hospital)).Duties {
 			for _, number := range duty.Owed {
 				f := lt.Must(c.View().Form(c.Tally(number), hospital))
-				size, err := circuit.Size(int(f.Enrolment.Records), form.Strides(f.Tally.Sampling))
+				size, err := circuit.Size(int(f.Enrolment.Records), form.Strides(f.Tally.Sampling), inference.Padded)
 				if err != nil || size.Bytes > wire.MaxReportBytes {
 					t.Errorf("%s: %s owes tally %d a proof of %d bytes, and a report may have %d (%v)", what, hospital, number, size.Bytes, wire.MaxReportBytes, err)
 				}

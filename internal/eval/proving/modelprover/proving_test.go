@@ -113,7 +113,7 @@ func (s scene) enrol(t testing.TB, c *tallytest.Consortium, index int, stride ui
 	for _, anchor := range must(c.Key.CheckEnrolment(statement, must(tallyprover.Enrol(c.Key, statement, counts, [32]byte{1})))) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
 	}
-	saved := &wire.Tally{Id: []byte{1}, Panel: panel, Proof: new(wire.ProofDue), Sampling: &wire.Sampling{Stride: stride, RareStride: stride}}
+	saved := &wire.Tally{Id: []byte{1}, Panel: panel, Proof: &wire.ProofDue{Version: version.IntegerModels.Newest()}, Sampling: &wire.Sampling{Stride: stride, RareStride: stride}}
 	saved.Submission = &wire.Signed{Payload: wire.Encode(&wire.Submission{Bins: new(wire.Bins)})}
 	h := &hospital{
 		TestSet: must(modelprover.NewTestSet(t.Context(), nil, s.spec, e, must(challenge.Integers(s.spec, set)), kinds, [32]byte{2}, 1)),
@@ -259,7 +259,9 @@ func (h *hospital) formWith(change func(*wire.Tally)) *form.Form {
 func TestAReportWithoutACoinMustProveEveryRecord(t *testing.T) {
 	s := newScene(2, 4, 60, func(*challenge.File) {})
 	h, m := s.enrol(t, tallytest.New(7, 5), 0, 7), s.model(linear)
-	h.form = *h.formWith(func(t *wire.Tally) { t.Proof = &wire.ProofDue{MostRecords: uint32(h.form.Enrolment.Records)} })
+	h.form = *h.formWith(func(t *wire.Tally) {
+		t.Proof = &wire.ProofDue{Version: t.Proof.Version, MostRecords: uint32(h.form.Enrolment.Records)}
+	})
 	exact := *h
 	exact.form = *h.form.Exact()
 	good, untrue, sampled := exact.report(t, m, cheat{}), exact.report(t, m, cheat{falseResults: true}), h.report(t, m, cheat{sample: new(coin.Value)})
@@ -394,5 +396,22 @@ func TestACoinFromASharingThatIsNotKnownYetIsNoLie(t *testing.T) {
 	}
 	if errors.Is(err, proving.ErrFalse) || wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
 		t.Errorf("the verdict of a member that is behind is %q", err)
+	}
+}
+
+func TestAModelOfVersion1GetsTodaysProofOnItsOldEnrolment(t *testing.T) {
+	s := newScene(2, 4, 60, func(*challenge.File) {})
+	h, m := s.enrol(t, tallytest.New(7, 5), 0, 1), s.model(linear)
+	h.form.Tally.Proof.Version, h.form.Tally.ReportFormat = 1, version.Reports.Newest()
+	sent := h.report(t, m, cheat{})
+	if err := check([]proving.Sent{sent})[0]; err != nil {
+		t.Errorf("today's proof: %v", err)
+	}
+	h.form.Tally.ReportFormat = 3
+	if err := check([]proving.Sent{sent})[0]; !errors.Is(err, proving.ErrFalse) {
+		t.Errorf("today's proof, where version 1's is due: %v", err)
+	}
+	if _, err := must(h.Commit(t.Context(), &h.form, m, 1)).Prove(t.Context(), coin.Value{}, [32]byte{}, 1); !errors.Is(err, inference.ErrStatement) {
+		t.Errorf("making version 1's proof: %v", err)
 	}
 }

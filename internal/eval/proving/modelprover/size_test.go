@@ -48,7 +48,7 @@ func TestWhoeverCanEnrolCanSendAnyProof(t *testing.T) {
 			most := m.MostRecords()
 			for _, records := range []int{min(most, largest), min(most+1, largest), min(3*most, largest), largest} {
 				// The ledger's sample for a final whose other hospitals are small.
-				proof, err := m.Circuit.Size(max(records, 1), form.Strides(form.SamplingFor(spec, uint64(records), uint64(most))))
+				proof, err := m.Circuit.Size(max(records, 1), form.Strides(form.SamplingFor(spec, uint64(records), uint64(most))), inference.Padded)
 				if total := envelope + rowProof + proof.Bytes; err != nil || most == 0 || total > wire.MaxReportBytes {
 					t.Errorf("%+v: a model of %d bits has room for %d records, and on %d its report takes %d bytes (%v)", size, bits, most, records, total, err)
 				}

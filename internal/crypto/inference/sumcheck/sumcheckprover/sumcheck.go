@@ -6,18 +6,10 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
-
-// Prove returns the point, and leaves the polynomials' values there in a[0] and
-// b[0]. The vectors must be equally long. It fails only if the workers' context ends.
-func Prove(workers parallel.Pool, w *tape.Writer, a, b []group.Scalar) ([]group.Scalar, error) {
-	point, _, err := prove(workers, w, []group.Scalar{*scalars.One()}, []Pair{{a, b}}, make([]group.Scalar, sumcheck.Size(len(a)).Scalars))
-	return point, err
-}
 
 // A Pair is the two vectors of a dot product, which are equally long.
 type Pair struct{ A, B []group.Scalar }

@@ -109,6 +109,36 @@ func TestATeamsProgramIsSmallAndBuildsForEverySystem(t *testing.T) {
 	}
 }
 
+// Whoever trusts a receipt need review only the code that checks it. The browser's program also has the converter, with which
+// it finds a submitted file from its ONNX, and the check then holds that to the submission's hash.
+func TestCheckingAReceiptImportsNeitherRulesNorProvers(t *testing.T) {
+	const inside = module + "internal/"
+	barred := map[string][]string{
+		inside + "verify/...":   {inside + "ledger", inside + "eval/quantize", inside + "eval/proving/admission"},
+		module + "cmd/verifier": {inside + "ledger"},
+	}
+	for checker, packages := range barred {
+		linked := strings.Fields(goTool(t, []string{"GOOS=js", "GOARCH=wasm"}, "list", "-deps", checker))
+		if !slices.Contains(linked, inside+"crypto/inference") {
+			t.Errorf("%s has no verifier of inference, so this test looks in the wrong place", checker)
+		}
+		for _, path := range linked {
+			if slices.Contains(packages, path) || strings.HasSuffix(path, "prover") {
+				t.Errorf("%s imports %s", checker, path)
+			}
+		}
+	}
+}
+
+// Only what version 1 stored takes an ONNX file to check, so only its frozen packages may need the admission of one.
+func TestOnlyOldFormatsBringONNXIntoTheCheckOfAReceipt(t *testing.T) {
+	for line := range strings.Lines(goTool(t, nil, "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./verify/...")) {
+		if paths := strings.Fields(line); !strings.Contains(paths[0]+"/", "/v1/") && slices.Contains(paths[1:], module+"internal/eval/model") {
+			t.Errorf("%s imports eval/model", paths[0])
+		}
+	}
+}
+
 // The readers of records and of challenge files would add half again to what a browser must fetch.
 func TestTheBrowsersVerifierReadsNoRecords(t *testing.T) {
 	linked := strings.Fields(goTool(t, []string{"GOOS=js", "GOARCH=wasm"}, "list", "-deps", module+"cmd/verifier"))

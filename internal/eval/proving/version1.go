@@ -5,12 +5,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,15 +17,7 @@ func ofVersion1(within Limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	bins, err := binning.All(target.Tables(spec.Targets), given)
-	if err != nil {
-		return nil, err
-	}
-	admitted, err := model.Admit(file, model.TaskOfVersion1(spec))
-	if err != nil {
-		return nil, err
-	}
-	converted, err := v1.ConvertWithin(within.Of(v1.MaxWork), admitted, spec.Scales, bins...)
+	converted, err := v1.OfSubmission(within.Of(v1.MaxWork), spec, file, given)
 	if err != nil {
 		return nil, err
 	}

@@ -349,8 +349,8 @@ func TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile(t *testing.T) {
 	s.Pass(lt.SetAsideMotion(state.FinalistID(s.Tally(adas).Id), wire.Grounds_GROUNDS_HOSTILE))
 	s.Rest((6 * time.Minute).Milliseconds())
 	s.serve(nil, firstSeats(9)...)
-	if again, err := s.View().Submission(state.RescoreID(s.Tally(bobs).Id)); err != nil || !again.Seal.GetAfterResult() {
-		t.Errorf("bob's second score is missing or can move the board: %v", err)
+	if again, err := s.View().Submission(state.RescoreID(s.Tally(bobs).Id)); err != nil || again.Result == nil || len(lt.Must(s.View().SettledCohort("sepsis"))) != 10 {
+		t.Errorf("bob's second score is missing or has moved the board: %v", err)
 	}
 	if named := s.status(bobs).RescoredAs; named != 0 {
 		t.Errorf("the result ranks bob's first score, and its status names %d", named)

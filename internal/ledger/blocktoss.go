@@ -23,12 +23,12 @@ func AnswerBlock(f *form.Form, keyShare *tally.KeyShare, root []byte) (*wire.Coi
 	return &wire.CoinAnswer{Root: root, KeyEpoch: f.Enrolment.KeyEpoch, Sharing: form.Sharing(keyShare.Key()), Share: share}, err
 }
 
-// BlockOf returns the block that brought the first commitment of a form's hospital, or nil if that is under no root.
+// BlockOf returns the block that brought the first commitment of a form's hospital, or nil if it has none.
 func (v *View) BlockOf(f *form.Form) (_ *wire.CommitmentBlock, err error) {
 	defer state.Catch(&err)
 	record := state.Commitments.Get(v, state.NumberID(f.Tally.Number))
 	i, found := findFirst(record.GetFirsts(), f.Enrolment.Seat)
-	if !found || record.Firsts[i].Height == 0 {
+	if !found {
 		return nil, nil
 	}
 	for _, block := range record.Blocks {
@@ -39,11 +39,10 @@ func (v *View) BlockOf(f *form.Form) (_ *wire.CommitmentBlock, err error) {
 	return nil, fmt.Errorf("the ledger's state lacks the block of a commitment on tally %d", f.Tally.Number)
 }
 
-// CheckOwnToss refuses a report with a [form.SampleToss] while its tally is collecting, unless version 1 of the rules took its seat's commitment.
+// CheckOwnToss refuses a report with a [form.SampleToss] while its tally is collecting.
 func (v *View) CheckOwnToss(f *form.Form) (err error) {
 	defer state.Catch(&err)
-	t, firsts := state.Tallies.Must(v, state.NumberID(f.Tally.Number)), state.Commitments.Get(v, state.NumberID(f.Tally.Number)).GetFirsts()
-	if i, found := findFirst(firsts, f.Enrolment.Seat); t.Seal != nil || t.Dropped != nil || (found && firsts[i].Height == 0) {
+	if t := state.Tallies.Must(v, state.NumberID(f.Tally.Number)); t.Seal != nil || t.Dropped != nil {
 		return nil
 	}
 	return wire.Refuse(wire.Reason_REASON_MALFORMED, "this coin is for a late report, and its tally is not sealed; ask for the coin again")

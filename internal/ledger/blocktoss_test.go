@@ -104,11 +104,6 @@ func TestALateReportsTossDoesNotCountWhileItsTallyCollects(t *testing.T) {
 	if c.View().CheckOwnToss(form) == nil {
 		t.Error("it counts beside a block's toss")
 	}
-	old := c.Clone()
-	lt.Forge(old, "commitments/1", func(record *wire.Commitments) { record.Firsts[0].Height, record.Blocks = 0, nil })
-	if err := old.View().CheckOwnToss(form); err != nil || lt.Must(old.View().BlockOf(form)) != nil {
-		t.Errorf("a commitment from version 1 has lost its own toss: %v", err)
-	}
 	for seat := range uint32(len(tenThousand)) {
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{lt.MadeUp(form.Tally.Number, seat, "")}})...)
 	}

@@ -75,6 +75,9 @@ func (s *step) stateMerits(member uint32, word *wire.Merits) error {
 	old.Members, old.Words = nil, nil
 	if old.Left == 0 {
 		state.OldScores.Remove(s.View, state.Only)
+		for _, name := range state.Directories.Must(s.View, state.Only).Challenges {
+			s.reviewRanked(state.Standings.Edit(s.View, form.TestPanel(name)))
+		}
 	}
 	return nil
 }

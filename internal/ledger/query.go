@@ -10,7 +10,7 @@ import (
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Suspension, Key, Board, SettledCohort, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
+//	challenge   Challenge, Suspension, Key, Board, SettledCohort, RanksEveryBest, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
@@ -96,7 +96,8 @@ func (v *View) readChallenge(name string) error {
 	}
 	v.readPanel(form.TestPanel(name))
 	state.Boards.Get(v, name)
-	v.settledCohort(form.TestPanel(name))
+	state.Standings.Get(v, form.TestPanel(name))
+	state.OldScores.Get(v, state.Only)
 	state.Accounts.Get(v, form.TestPanel(name))
 	if PhaseOf(challenge) == Open && state.Panels.Must(v, form.TestPanel(name)).SharedHistory != "" { // for [View.Suspension]
 		v.cohortsOn(form.TestPanel(name))

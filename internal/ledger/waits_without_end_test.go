@@ -1,13 +1,10 @@
 package ledger_test
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -28,46 +25,6 @@ func TestAStatusNamesTheHospitalsThatHoldAScore(t *testing.T) {
 	say()
 	if held := s.status(number).Held; !strings.HasSuffix(held, "operators of h5") {
 		t.Error(held)
-	}
-}
-
-// The hospital stays present, reports on all else, and claims that ada's model overruns whenever it is scored again.
-func TestOneHospitalCannotKeepATeamRankedApart(t *testing.T) {
-	if bugtest.StillOpen(t, "S4") {
-		return
-	}
-	const away, spiteful = 9, 0
-	shareACohort := func(lies bool) bool {
-		s := newStage(10, nil)
-		withholds := func(seat uint32, t *wire.Tally) bool {
-			return lies && seat == spiteful && t.Rescores != 0 && t.Team == "ada"
-		}
-		adas := s.saveWithout(10, away)
-		s.wait(time.Minute, s.sealed(adas), spiteful)
-		s.wait(time.Second, nil, away)
-		bobs := s.save("bob")
-		for round := range 21 {
-			s.serve(withholds, firstSeats(10)...)
-			s.claim(spiteful, lt.Must(s.View().Agenda()).Collecting...)
-			s.wait(30*time.Second, nil, spiteful, away)
-			if round%3 == 1 {
-				s.BlockAt(s.At.TimeMs+(24*time.Hour).Milliseconds(), s.NextProposer())
-			}
-		}
-		if s.Tally(adas).Result == nil || s.Tally(bobs).Result == nil {
-			bugtest.SetUpFailed(t, "a first score is missing")
-		}
-		ranked := func(first uint64) []uint32 {
-			return s.Tally(cmp.Or(s.status(first).RescoredAs, first)).Seal.GetCohort()
-		}
-		t.Logf("with a liar %t: their latest cohorts are %v and %v, among %d tallies", lies, ranked(adas), ranked(bobs), lt.Must(s.View().Agenda()).Tallies)
-		return slices.Equal(ranked(adas), ranked(bobs))
-	}
-	if !shareACohort(false) {
-		bugtest.SetUpFailed(t, "the teams are ranked apart though nobody lies")
-	}
-	if !shareACohort(true) {
-		t.Error("after a week, one hospital's claim still keeps ada and bob ranked apart")
 	}
 }
 

@@ -24,9 +24,9 @@ func (s *step) widen(t *wire.Tally, hospitals int) {
 // maxNarrowings keeps hospitals that come and go from holding a score. They are counted in a tally's AskedAgain, modulo one more than this.
 const maxNarrowings = 2
 
-// mayBeNarrowed reports whether a tally is a study's, and began under rules that narrow noise.
+// mayBeNarrowed reports whether a tally is a study's.
 func (v *View) mayBeNarrowed(t *wire.Tally) bool {
-	return t.ReportFormat >= 3 && drawsOnPanel(t) && t.Entered == 0 && v.SpecOf(t.Panel).Noise.Study
+	return drawsOnPanel(t) && t.Entered == 0 && v.SpecOf(t.Panel).Noise.Study
 }
 
 // narrow begins a study's tally again, if its cohort has grown to need a tenth less noise than it was widened to. A study has no second try.

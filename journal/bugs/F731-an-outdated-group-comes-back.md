@@ -1,6 +1,6 @@
 # F731: an outdated group goes first again while a team is behind
 
-**Status:** open. After a hospital's long outage, a board can put an outdated group first while teams wait for second scores.
+**Status:** fixed. After a hospital's long outage, a board could put an outdated group first while teams wait for second scores.
 
 **Found by:** an independent test of the fix of [F602](F602-a-board-missed-a-revocation.md), on real nodes.
 
@@ -11,9 +11,13 @@ With noise, and the spare budget used up, that group stayed first with nothing p
 ## Cause
 While a team is behind, the ledger names no settled cohort, and nothing remembers the last. The rows then decide, as they always did before [F600](F600-a-board-missed-a-return.md). That lasts until the second scores have come, or for good if the budget has none to spare.
 
-## Why it is open
-No fix was built. The standing cohort's record would have to keep the last settled cohort and its time, which a later group must then succeed. The cohort alone would not do, since in F600 the outdated group has the later rows.
-That changes the state under rules 3, and so its golden ledger. `final shortlist` now warns while no cohort is settled, which is no fix.
+## Fix
+The ledger always names the group that goes first, and readers no longer choose one from the rows. It is the first score's cohort, and becomes the standing cohort once that lacks at most 5% of the teams' bests, or fewer than the group that goes first lacks.
+`final shortlist` proposes nothing while a score is on its way or a team's best is missing. The migration works out once what earlier readers showed, so no old board changes.
+
+## What was tried and failed
+With the 5% alone, three early teams that no spare budget can score again would keep their group first for good, against any number of later teams under 57.
+Naming the standing cohort before any score put a group of two teams before one of three, when the first scores all missed one hospital.
 
 ## Tests
-Marked as expected to fail: `ledger.TestABoardKeepsItsSettledCohortWhileTeamsAreBehind`.
+`ledger.TestABoardKeepsItsSettledCohortWhileTeamsAreBehind` failed before. `TestABoardMovesOnOnceItsFirstGroupLacksMoreTeams` and `TestATeamThatDropsOutLastHoldsUpNoRank` hold the two cases above.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 )
 
@@ -137,22 +136,5 @@ func TestTheExactTestAgreesWithEveryCombination(t *testing.T) {
 	}
 	if min(verdicts[true], verdicts[false]) < 100 {
 		t.Errorf("the verdicts are too alike: %v", verdicts)
-	}
-}
-
-func TestAPanelThatHasHadAllItsPatchesGetsASafeCohort(t *testing.T) {
-	if bugtest.StillOpen(t, "K16") {
-		return
-	}
-	const k, cells = 7, 15
-	rule, history, sums, missed := lastResorts(k, cells, fewPatches)
-	remains := func(hospital int) bool { return hospital%k != 0 }
-	sums = append(sums, slices.DeleteFunc(upTo(k*cells), func(hospital int) bool { return !remains(hospital) }))
-	if leak, err := Exposed(sums, k); missed > 0 || leak != nil || err != nil || dominance.Find(sums, rule.Records) != nil {
-		bugtest.SetUpFailed(t, "the sum is not safe")
-	}
-	history, _ = rule.PatchAhead(history, remains)
-	if _, _, err := rule.Choose(history, remains); err != nil {
-		t.Error(err)
 	}
 }

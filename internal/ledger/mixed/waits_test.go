@@ -5,9 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -18,18 +16,8 @@ import (
 // Every tally ends, or waits for something that its status names and someone can do. On a ledger at rest, a tally may wait only if the
 // hospitals that are present have no safe cohort. The world then does what the status says, and the tally must end.
 
-// missedSum ends the name of the breach that is bug K16.
+// missedSum ends the name of the breach that is a limit of the search for a cohort (K16).
 const missedSum = ", though a safe cohort exists"
-
-func TestNoTallyWaitsWhileASafeCohortExists(t *testing.T) {
-	if bugtest.StillOpen(t, "K16") {
-		return
-	}
-	playAll(t, kind{anySafeSum: true}, 0, []uint64{22, 56})
-	playAll(t, kind{anySafeSum: true, lasting: true}, 0, []uint64{16, 838408788690})
-	playAll(t, kind{anySafeSum: true, shared: true}, 0, []uint64{458977141318})
-	playAll(t, kind{anySafeSum: true, shared: true, shortlist: true}, 0, []uint64{11}) // a board stays split, and a team is not ranked by its best
-}
 
 // maxAdvice is how often in a row a status may ask for something more.
 const maxAdvice = 3

@@ -83,7 +83,7 @@ func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
 		t := w.tally(row.Tally)
 		s := &score.Score{
 			Tally: row.Tally, Team: row.Team, Published: time.UnixMilli(row.PublishedMs), Records: recordsOf(panel, row.Cohort), InferenceProved: t.Proof != nil,
-			Rescores: row.Rescores, Dropouts: row.Dropouts, AfterResult: row.AfterResult, FiguresVersion: row.Figures,
+			Rescores: row.Rescores, FiguresVersion: row.Figures,
 		}
 		for _, seat := range row.Cohort {
 			s.Hospitals = append(s.Hospitals, panel.Seats[seat].Hospital)

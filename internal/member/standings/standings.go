@@ -114,6 +114,9 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 		k.drop(name, f)
 		return err
 	}
+	if hospitals, err := v.SettledCohort(name); err == nil { // otherwise Rank says why
+		f.ranked = f.ranked.Settled(hospitals)
+	}
 	if settled := len(f.last) - nearRows; settled >= nearRows {
 		f.ranked, f.last = f.ranked.With(f.spec, f.last[:settled]), slices.Clone(f.last[settled:])
 	}

@@ -69,7 +69,7 @@ func TestAnOlderUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplacedAfterAnUpgr
 	terms := &wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}
 	old := New(terms, scores, false)
 	upgraded := old.With(terms, []*score.Score{overHospitals(5, 0, false, "a")}).Settled([]string{"a"})
-	if before := old.Settled([]string{"a"}); len(before.Replaced) != 2 || len(upgraded.Replaced) != 0 {
-		t.Errorf("%d scores are replaced before the upgrade, and %d after it; want 2 and 0", len(before.Replaced), len(upgraded.Replaced))
+	if before := old.Settled([]string{"a"}); len(before.Replaced) != 1 || len(upgraded.Replaced) != 0 {
+		t.Errorf("%d scores are replaced before the upgrade, and %d after it; want 1 and 0", len(before.Replaced), len(upgraded.Replaced))
 	}
 }

@@ -49,10 +49,6 @@ type Score struct {
 	Final   bool   `json:"final"`
 	// Rescores is set for a submission's second score: the tally of its first, which left hospitals out.
 	Rescores uint64 `json:"rescores,omitempty"`
-	// Dropouts is how many of its board's teams, as of its seal, will never have a score in its group, as when their keys are revoked.
-	Dropouts uint32 `json:"-"`
-	// AfterResult means that its challenge had closed, with every team ranked, before its seal.
-	AfterResult bool `json:"-"`
 
 	// Classes are set if the only target is a class.
 	Classes []string `json:"classes,omitempty"`
@@ -135,11 +131,9 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Entered:    row.Entered,
 		Final:      row.Entered != 0,
 		Rescores:   row.Rescores,
-		Dropouts:   row.Dropouts,
 		Classes:    target.OnlyClasses(spec.Targets),
 		Privacy:    PrivacyOf(spec, row),
 
-		AfterResult:    row.AfterResult,
 		FiguresVersion: max(row.Figures, 1),
 	}
 	for _, seat := range row.Cohort {

@@ -9,6 +9,7 @@ for release in 1:821eeec 2:3cb015e 3:d62c38d; do
 	git -C "$(git -C "$here" rev-parse --show-toplevel)" archive "${release#*:}" go.mod go.sum internal | tar -x -C "$copy"
 	rm -f "$copy"/internal/ledger/ledgertest/*_test.go
 	cp "$here"/scenes_test.go "$copy"/internal/ledger/ledgertest/
+	[ "${release%:*}" = 1 ] || cp "$here"/later_scenes_test.go "$copy"/internal/ledger/ledgertest/
 	sed -i 's/identity.NewKey()/keyOf(name)/' "$copy"/internal/ledger/ledgertest/consortium.go
 	sed -i 's/keyFromSeed/KeyFromSeed/' "$copy"/internal/protocol/identity/*.go
 	echo 'func (m *Memory) All() map[string][]byte { return m.entries }' >>"$copy"/internal/crypto/merkle/readers.go

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
@@ -85,33 +83,18 @@ func (c *Client) withSameBoardBins(ctx context.Context, key *identity.Key, spec 
 	if !areFinalBinsResized(spec, next.Bins) {
 		return nil, nil
 	}
-	view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Team{Team: key.Public()}})
-	if err != nil {
-		return nil, err
-	}
-	if party, _ := view.Party(key.Public()); party.GetRevoked() {
-		return nil, nil
-	}
-	team, _ := view.Team(key.Public()) // the members refuse a stranger
-	for number := team.GetLatest(); number != 0; {
-		t, err := lookUpFact(ctx, c, aboutTally(number), func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
+	about := &wire.AlikeQuery{Team: key.Public(), Likeness: ledger.Likeness(next)}
+	status, err := lookUp(ctx, c, &wire.Query{About: &wire.Query_Alike{Alike: about}}, func(v *ledger.View) (*Status, error) {
+		t, err := v.LatestAlike(about.Team, about.Likeness)
 		if err != nil {
 			return nil, err
 		}
-		saved, err := form.SubmissionOf(t)
-		if err != nil {
-			return nil, err
-		}
-		if t.Dropped == nil && saved.Challenge == next.Challenge && bytes.Equal(saved.Model, next.Model) && proto.Equal(boardBins(saved.Bins), boardBins(next.Bins)) {
-			return c.TallyStatus(ctx, number)
-		}
-		number = t.Previous
+		return statusOf(v, t)
+	})
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return nil, nil // the members refuse a key that is unknown or revoked
 	}
-	return nil, nil
-}
-
-func boardBins(bins *wire.Bins) *wire.Bins {
-	return &wire.Bins{Edges: bins.GetEdges(), Risks: bins.GetRisks(), Cuts: bins.GetCuts()}
+	return status, err
 }
 
 // areFinalBinsResized reports whether those for the final follow from fitted ones for the leaderboard.

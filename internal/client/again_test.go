@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -67,5 +69,75 @@ func TestAModelThatAnEarlierVersionSentCountsOnce(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func withFinalBins(final *wire.Bins) *wire.Bins {
+	return &wire.Bins{Edges: []float32{0.5}, Risks: []float32{0.2, 0.8}, Final: final}
+}
+
+func ownFinalBins(edge float32) *wire.Bins {
+	return withFinalBins(&wire.Bins{Edges: []float32{edge, 0.5, 0.7}, Risks: []float32{0.1, 0.3, 0.6, 0.8}})
+}
+
+// scoresBins returns what a client makes of the bins that a score shows.
+func scoresBins(c *lt.Consortium) *wire.Bins {
+	spec := must(c.View().Challenge("sepsis")).Spec
+	return withFinalBins(must(form.LayoutWith(spec, withFinalBins(nil))).Binning[0].Resized(target.Tables(form.InPhase(spec, true).Targets)[0]))
+}
+
+func withFinalOfMoreBins() *lt.Consortium {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.ClosesMs, spec.FinalPatienceMs, spec.Targets[0].Bins, spec.Targets[0].FinalBins = c.At.TimeMs+3_600_000, spec.StallMs, 2, 4
+	c.Launch(spec, []uint64{10, 10, 10, 10, 10}, "ada", "bob")
+	return c
+}
+
+func TestAModelIsFoundByItsScoresBinsAfterASetAsideANewKeyOrAnUpgrade(t *testing.T) {
+	t.Parallel()
+	// tallyOf is 0 for a refusal.
+	tallyOf := func(c *lt.Consortium, key string, bins *wire.Bins) uint64 {
+		status, err := answeredBy(t, c, nil, withholdingOn(c)).Send(t.Context(), c.Key(key), "sepsis", []byte("model"), bins, "")
+		if err != nil {
+			return 0
+		}
+		return status.Tally
+	}
+	c := withFinalOfMoreBins()
+	got := []uint64{tallyOf(c, "ada", ownFinalBins(0.11)), tallyOf(c, "ada", ownFinalBins(0.13)), tallyOf(c, "ada", scoresBins(c))}
+	c.Pass(lt.SetAsideMotion(c.Tally(2).Id, wire.Grounds(1)))
+	c.Pass(lt.RevocationMotion(c.Key("ada").Public(), c.Key("successor").Public()))
+	got = append(got, tallyOf(c, "successor", scoresBins(c)), tallyOf(c, "ada", scoresBins(c)), tallyOf(c, "bob", scoresBins(c)))
+	for _, version := range []int{2, 3} {
+		c := lt.Stored(version, "final-bins").Migrate()
+		got = append(got, tallyOf(c, "ada", scoresBins(c)))
+	}
+	if want := []uint64{1, 2, 2, 1, 0, 3, 2, 2}; !slices.Equal(got, want) {
+		t.Errorf("the submissions are %v, and not %v", got, want)
+	}
+}
+
+func TestSendingWithAScoresBinsReadsNoEarlierSubmission(t *testing.T) {
+	t.Parallel()
+	c := withFinalOfMoreBins()
+	for model := range 10 {
+		signed := c.SubmissionWith(ownFinalBins(0.11), "ada", "sepsis", fmt.Sprint(model), ledger.Day(c.At.TimeMs))
+		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: signed}}, ClockMs: c.At.TimeMs})...)
+	}
+	members, asked := withholdingOn(c), map[string]bool{}
+	members.pick = func(query *wire.Query) (*lt.Consortium, error) {
+		asked[string(wire.Encode(query))] = true
+		return c, nil
+	}
+	cl, key, bins := answeredBy(t, c, nil, members), c.Key("ada"), scoresBins(c)
+	for model, want := range map[string]uint64{"0": 1, "new": 11} {
+		got := must(cl.Send(t.Context(), key, "sepsis", []byte(model), bins, "")).Tally
+		members.alone(func() {
+			if got != want || len(asked) > 6 {
+				t.Errorf("model %s is submission %d, after %d queries", model, got, len(asked))
+			}
+			clear(asked)
+		})
 	}
 }

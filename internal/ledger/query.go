@@ -68,6 +68,8 @@ func (v *View) answer(query *wire.Query) (err error) {
 		err = v.readAllowance(about.Allowance.GetTeam(), about.Allowance.GetChallenge())
 	case *wire.Query_Submission:
 		t, err = v.Submission(about.Submission)
+	case *wire.Query_Alike:
+		t, err = v.LatestAlike(about.Alike.GetTeam(), about.Alike.GetLikeness())
 	case *wire.Query_Tally:
 		t, err = v.Tally(about.Tally)
 	case *wire.Query_Job:

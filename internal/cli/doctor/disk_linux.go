@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/host/original"
 )
 
 // DiskNeeds is what a party asks of the disk under its data folder.
@@ -41,6 +43,9 @@ func Disk(folder string, needs DiskNeeds) Finding {
 		return found("disk", Fail, "cannot write to %s: %v; give it to the user that runs the node, or set data to another folder", folder, err)
 	case stat.Type == unix.TMPFS_MAGIC || stat.Type == unix.RAMFS_MAGIC:
 		return found("disk", Warn, "%s is in memory, and is lost with the power; set data to a folder on a disk", folder)
+	case original.NeedsTwins(dir):
+		return found("disk", Warn, "the file system of %s keeps no times of birth, so after chown, chmod or a backup by hard links the folder counts as a copy; "+
+			"do those to one node at a time, or use ext4 or XFS", folder)
 	case free < needs.AmpleBytes:
 		return found("disk", Warn, "only %d MiB are free under %s; allow %d GiB", free>>20, folder, needs.AmpleBytes>>30)
 	case sync > needs.SlowSync:

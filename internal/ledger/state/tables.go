@@ -39,6 +39,7 @@ var (
 	Panels           = newTable[wire.Panel]("panel/")             // by name
 	Enrolments       = newTable[wire.Enrolment]("enrolment/")     // by panel and hospital
 	Submissions      = newTable[wire.Number]("submission/")       // by id
+	Alikes           = newTable[wire.Alike]("alike/")             // by team and likeness
 	Tallies          = newTable[wire.Tally]("tally/")             // by number
 	Progresses       = newTable[wire.Progress]("progress/")       // by the tally's number
 	Commitments      = newTable[wire.Commitments]("commitments/") // by the tally's number

@@ -126,7 +126,8 @@ func (r rig) hold(signed *wire.Signed, outage time.Duration) func() (*wire.CoinA
 		answer, err = r.AnswerCommitment(r.t.Context(), signed.Author, signed)
 		done.Store(true)
 	}()
-	if time.Sleep(outage); done.Load() {
+	time.Sleep(outage)
+	if done.Load() {
 		r.t.Fatalf("it is turned away while the ledger is slow: %v", err)
 	}
 	return func() (*wire.CoinAnswer, error) {

@@ -12,12 +12,9 @@ import (
 	"slices"
 	"testing"
 
-<<<<<<< Updated upstream
-	"github.com/tallyboard/tallyboard/internal/ledger"
-=======
 	"google.golang.org/protobuf/encoding/prototext"
 
->>>>>>> Stashed changes
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -56,7 +53,6 @@ func TestSaved(t *testing.T) {
 	c.store("saved")
 }
 
-<<<<<<< Updated upstream
 func (c *Consortium) keepReports(number uint64, seats ...uint32) (refs []*wire.ReportRef) {
 	for _, seat := range seats {
 		refs = append(refs, c.Keep(number, seat, c.Report(number, seat)))
@@ -214,7 +210,8 @@ func TestLeases(t *testing.T) {
 			c.store(scene)
 		}
 	}
-=======
+}
+
 // A model is saved twice with the same bins on the leaderboard, in a challenge whose final has more. Version 1 had no such thing.
 func TestFinalBins(t *testing.T) {
 	if version.Rules == 1 {
@@ -227,11 +224,10 @@ func TestFinalBins(t *testing.T) {
 	Must(0, prototext.Unmarshal([]byte(prototext.Format(spec.Targets[0])+" bins: 2 final_bins: 4"), spec.Targets[0]))
 	c.Launch(spec, sets(5, 20), "ada")
 	for _, edge := range []string{"0.11", "0.13"} {
-		submission := Must(wire.Decode[wire.Submission](c.Submission("ada", "sepsis", "model", uint32(c.At.TimeMs/86_400_000)).Payload))
+		submission := Must(wire.Decode[wire.Submission](c.Submission("ada", "sepsis", "model", ledger.Day(c.At.TimeMs)).Payload))
 		Must(0, prototext.Unmarshal([]byte("edges: 0.5 risks: [0.2, 0.8] final {edges: ["+edge+", 0.5, 0.7] risks: [0.1, 0.3, 0.6, 0.8]}"), submission.Bins))
 		signed := c.Key("ada").Sign(c.Trust.ID, submission)
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: signed}}, ClockMs: c.At.TimeMs})...)
 	}
 	c.store("final-bins")
->>>>>>> Stashed changes
 }

@@ -78,7 +78,7 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 		case entrant.GetChosen() != submission.Tally:
 			err, isLatest = c.askFor(ctx, submission, entrant.GetRevision()+1), true
 		case !isLatest:
-			err, isLatest = c.voidChoices(ctx, submission, entrant.GetRevision()+1), true
+			err, isLatest = c.void(ctx, ledger.SubjectOf(&wire.Entry{Step: new(wire.Entry_Choose)})), true // an earlier call's may be on its way
 		default:
 			return c.stillCounts(ctx, submission)
 		}
@@ -86,22 +86,6 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 			return err
 		}
 	}
-}
-
-// voidChoices keeps the ledger's choice from being undone by an earlier call's, which may be on its way with the next revision.
-func (c *Client) voidChoices(ctx context.Context, chosen *Status, revision uint32) error {
-	place, err := c.nextPlace(ctx, c.key, ledger.SubjectOf(&wire.Entry{Step: new(wire.Entry_Choose)}), lookUp)
-	if err != nil {
-		return err
-	}
-	if place.sequence != 0 {
-		return place.useUp(ctx)
-	}
-	// Version 2 of the rules has no sequence numbers, so the same choice takes that revision.
-	if err := c.askFor(ctx, chosen, revision); wire.ReasonOf(err) != wire.Reason_REASON_CLOSED {
-		return err
-	}
-	return nil
 }
 
 // stillCounts refuses a choice that the ledger holds, and that can no longer give a score. The ledger would refuse it if it were new.

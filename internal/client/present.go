@@ -80,7 +80,7 @@ func (c *Client) caughtUpTo(newest *wire.Certificate, began time.Time) {
 	c.ledgerMs.Store(newest.Checkpoint.TimeMs)
 }
 
-// lookUpConfirmed is lookUp in one call. It finds nothing if the answer is not confirmed, as when the members are of version 1.
+// lookUpConfirmed is lookUp in one call. It finds nothing if the answer is not confirmed.
 func lookUpConfirmed[T any](ctx context.Context, c *Client, query *wire.Query, pick func(*ledger.View) (T, error)) (found T, confirmed bool, err error) {
 	r := c.beginReading()
 	request := c.request(query)

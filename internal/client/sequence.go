@@ -16,7 +16,7 @@ type place struct {
 	client   *Client
 	author   *identity.Key
 	subject  *wire.Subject
-	sequence uint64     // 0 under rules that have none
+	sequence uint64
 	team     *wire.Team // the author's as of then, if it is one
 }
 
@@ -80,7 +80,7 @@ func (p *place) useUp(ctx context.Context) error {
 }
 
 // canCount reports whether the number is one that the ledger would take.
-func (p *place) canCount() bool { return p.sequence != 0 && p.sequence != ledger.NoSequence }
+func (p *place) canCount() bool { return p.sequence != ledger.NoSequence }
 
 // mayHaveQuota is false if the author had used up a day's quota, so that no submission for that day can ever be saved.
 func (p *place) mayHaveQuota(day uint32) bool {

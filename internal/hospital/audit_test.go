@@ -26,7 +26,7 @@ import (
 // enrolled returns the form that the ledger would give for a tally, once it had checked set's enrolment.
 func enrolled(set *recordset.Set) *form.Form {
 	key := tallytest.New(4, 3).Key
-	enrol := lt.Must(set.Enrolment(key, 0, 2))
+	enrol := lt.Must(set.Enrolment(key, 0))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records}
 	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, enrol.Panel, set.Spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)

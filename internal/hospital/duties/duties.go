@@ -14,7 +14,6 @@ import (
 // State is what the ledger asked of this hospital at one height. It is immutable.
 type State struct {
 	Height uint64
-	Rules  uint32 // the version in force
 	// Generation is the id of the ledger's at that height.
 	Generation []byte
 	Record     *wire.Hospital
@@ -32,7 +31,7 @@ func (d *State) next(view *ledger.View, name string) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &State{Height: view.At().Height, Rules: view.At().Rules, Generation: view.At().Generation, Record: record, Owed: map[uint64]*wire.Tally{}, Jobs: map[uint64]*wire.Job{}}
+	next := &State{Height: view.At().Height, Generation: view.At().Generation, Record: record, Owed: map[uint64]*wire.Tally{}, Jobs: map[uint64]*wire.Job{}}
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
 			next.Owed[number], next.Jobs[number] = d.Owed[number], d.Jobs[number]

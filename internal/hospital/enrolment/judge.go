@@ -24,7 +24,6 @@ type standing struct {
 	neverOpens     bool // it was closed or withdrawn first, so its records are free
 	key            *tally.Key
 	keyEpoch       uint32
-	rules          uint32              // the version in force
 	leastThreshold int                 // of that key
 	enrolment      *wire.Enrolment     // nil if the ledger has none
 	consent        *wire.Consent       // likewise

@@ -144,7 +144,7 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 			return exposure.refusal
 		}
 	}
-	enrol, err := st.set.Enrolment(st.key, revision, st.rules)
+	enrol, err := st.set.Enrolment(st.key, revision)
 	if err != nil {
 		return err
 	}

@@ -160,7 +160,7 @@ func (r *registrar) termsOf(st *standing, view *ledger.View) (_ *wire.ChallengeS
 	if st.Panel == form.FinalPanel(st.Challenge) && !form.HasFinal(challenge.Spec) {
 		return nil, nil, fmt.Errorf("%s has no final; remove final_records from the settings", st.Challenge)
 	}
-	st.open, st.keyEpoch, st.rules = challenge.Open, challenge.KeyEpoch, view.At().Rules
+	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
 	st.leastThreshold, err = view.LeastThreshold(challenge.KeyEpoch)
 	if err != nil {
 		return nil, nil, err

@@ -142,7 +142,7 @@ func enrolWithout(t *testing.T, spec *wire.ChallengeSpec, absent []int) *withdra
 		path = folder
 	}
 	set, key := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, form.TestPanel(spec.Name), spec)), collectiveKey.Key
-	enrol := lt.Must(set.Enrolment(key, 0, 3))
+	enrol := lt.Must(set.Enrolment(key, 0))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records, Subgroups: set.Subgroups}
 	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -75,8 +73,7 @@ func (m *Memory) remind(ctx context.Context, member *site.Member) {
 		asking, cancel := m.site.Limit(ctx, 1)
 		_, err := member.Recovery.Remind(asking, whole)
 		cancel()
-		// A member of version 2 refuses the call.
-		if err == nil || link.Refusal(err) != nil || connect.CodeOf(err) == connect.CodeUnimplemented || !wait.For(ctx, wait.Backoff(failures, remindAfter, time.Second)) {
+		if err == nil || link.Refusal(err) != nil || !wait.For(ctx, wait.Backoff(failures, remindAfter, time.Second)) {
 			return
 		}
 	}

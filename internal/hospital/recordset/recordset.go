@@ -271,9 +271,9 @@ func (s *Set) Matches(e *wire.Enrolment) bool {
 		(s.featuresHash == nil || bytes.Equal(s.featuresHash, e.FeatureCommitments))
 }
 
-// Enrolment returns the entry that enrols the set while a version of the rules is in force.
-func (s *Set) Enrolment(key *tally.Key, revision, rules uint32) (*wire.Enrol, error) {
-	classCounts, err := tallyprover.Enrol(key, s.statement, s.classCounts, s.anchorSeed(s.secrets.under(rules)))
+// Enrolment returns the entry that enrols the set.
+func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
+	classCounts, err := tallyprover.Enrol(key, s.statement, s.classCounts, s.anchorSeed(s.secrets.withRecords))
 	if err != nil {
 		return nil, err
 	}

@@ -16,16 +16,13 @@ type secrets struct {
 	keyAlone, withRecords *identity.Key
 }
 
-// under returns the key for a version of the rules. Before version 3, an older program must be able to get the same secrets.
-func (s secrets) under(version uint32) *identity.Key {
-	if version < 3 {
-		return s.keyAlone
+// NoiseKey returns the key from which the noise on a tally follows. Reports before format 3 had it from the key alone, and an audit must count those again.
+func (s *Set) NoiseKey(t *wire.Tally) *identity.Key {
+	if t.ReportFormat < 3 {
+		return s.secrets.keyAlone
 	}
-	return s.withRecords
+	return s.secrets.withRecords
 }
-
-// NoiseKey returns the key from which the noise on a tally follows. It goes by the tally's own version, so no upgrade has noise drawn twice.
-func (s *Set) NoiseKey(t *wire.Tally) *identity.Key { return s.secrets.under(t.ReportFormat) }
 
 func (s *Set) anchorSeed(key *identity.Key) [32]byte {
 	return key.Derive("anchor seed", s.secrets.consortium, []byte(s.panel))

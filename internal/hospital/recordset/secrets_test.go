@@ -2,6 +2,7 @@ package recordset
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
@@ -28,9 +29,12 @@ func TestAKeyWithoutTheRecordsGivesNeitherNoiseNorEnrolledCounts(t *testing.T) {
 		if own.Equal(ht.Key.Public()) != isOld || own.Equal(guessed.NoiseKey(tally).Public()) != isOld {
 			t.Errorf("in version %d, the key alone gives the noise: %t", version, !isOld)
 		}
-		ciphertexts, _ := tallyprover.EncryptApart(key, set.statement.Context, set.classCounts, ht.Key.Derive("anchor seed", ht.Consortium, []byte(set.panel)))
-		if bytes.HasPrefix(lt.Must(set.Enrolment(key, 0, version)).ClassCounts, ciphertexts) != isOld {
-			t.Errorf("in version %d, the key alone confirms a guess at the enrolled counts: %t", version, !isOld)
-		}
+	}
+	ciphertexts, openings := tallyprover.EncryptApart(key, set.statement.Context, set.classCounts, ht.Key.Derive("anchor seed", ht.Consortium, []byte(set.panel)))
+	if bytes.HasPrefix(lt.Must(set.Enrolment(key, 0)).ClassCounts, ciphertexts) {
+		t.Error("the key alone confirms a guess at the enrolled counts")
+	}
+	if !reflect.DeepEqual(set.openAnchors(&form.Form{Key: key, Enrolment: &wire.Enrolment{Anchors: ciphertexts}}), openings) {
+		t.Error("counts that were enrolled with the key alone cannot be opened")
 	}
 }

@@ -46,7 +46,7 @@ func TestNothingThatFollowsFromADamagedCopyLeaves(t *testing.T) {
 		copied.Close()
 
 		f := form.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: &wire.Enrolment{Key: ht.Key.Public(), Commitment: set.Commitment, Records: 3}, Key: tallytest.New(4, 3).Key}
-		for _, anchor := range lt.Must(f.Key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, form.TestPanel(spec.Name), spec, f.Enrolment)), lt.Must(set.Enrolment(f.Key, 0, 3)).ClassCounts)) {
+		for _, anchor := range lt.Must(f.Key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, form.TestPanel(spec.Name), spec, f.Enrolment)), lt.Must(set.Enrolment(f.Key, 0)).ClassCounts)) {
 			f.Enrolment.Anchors = append(f.Enrolment.Anchors, anchor.Ciphertext[:]...)
 		}
 		f.Tally = &wire.Tally{Id: wire.Hash(nil), Proof: due, Sampling: &wire.Sampling{Stride: 2, RareStride: 2}, NoiseWidth: 63, ReportFormat: 2}

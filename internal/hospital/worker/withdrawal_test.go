@@ -89,7 +89,7 @@ func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 	spec, b := riskOfX()
 	entry, key := lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))), tallytest.New(4, 3).Key
 	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n0.5,ill\n"), form.TestPanel(spec.Name), spec))
-	enrol := lt.Must(set.Enrolment(key, 0, 3))
+	enrol := lt.Must(set.Enrolment(key, 0))
 	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records}
 	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(form.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
 		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)

@@ -92,7 +92,7 @@ func (r *Recovery) takeProof(trust *identity.Trust, decision *wire.Decision) err
 		// The member that left votes no longer, and its key may have leaked.
 	case contradicts || (head.Height > 0 && proof.TimeMs < head.TimeMs):
 		// Time rises with height in any one history. Only the present members' votes show a fork, since the keys of others may have leaked.
-		if !proof.ByFormer && !r.wasRestoredByVersion1() {
+		if !proof.ByFormer {
 			return r.haltAtFork(min(proof.Height, head.Height), nil)
 		}
 	default:

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -91,14 +89,14 @@ func (r *Recovery) exchangeProofs(ctx context.Context, source mesh.Source, c *co
 
 var errOtherHistory = errors.New("it holds another history")
 
-// remind shows a peer a certificate, if there is one. A peer of version 2 takes none.
+// remind shows a peer a certificate, if there is one.
 func remind(ctx context.Context, source mesh.Source, certificate *wire.Certificate) error {
 	if certificate == nil {
 		return nil
 	}
 	_, err := source.Remind(ctx, certificate)
 	switch {
-	case err == nil || connect.CodeOf(err) == connect.CodeUnimplemented:
+	case err == nil:
 		return nil
 	case link.Refusal(err).GetReason() == wire.Reason_REASON_FORK:
 		return errOtherHistory

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -59,7 +57,7 @@ func (r *Recovery) heedCertificate(certificate *wire.Certificate) (conflicts boo
 		return false, nil
 	}
 	signers, err := r.signersOf(certificate)
-	if signers == nil || (at.Rules <= 1 && r.wasRestoredByVersion1()) {
+	if signers == nil {
 		return false, err
 	}
 	if conflicts || (later && !r.canFollow(its, at.Height)) {
@@ -92,12 +90,6 @@ func (r *Recovery) signersOf(certificate *wire.Certificate) (signers []*wire.Mem
 		signers = append(signers, identity.MemberByID(verifier.Trust().RosterAt(at.Roster), e.Member))
 	}
 	return signers, nil
-}
-
-// wasRestoredByVersion1 reports whether this generation has given blocks up with its operators' knowledge. Version 1 began no new one for that.
-func (r *Recovery) wasRestoredByVersion1() bool {
-	restore, _ := replica.Get(r.Replica, func(v *ledger.View) (*wire.Restore, error) { return v.Restore(nil) }) // if in doubt, it was not
-	return restore != nil && len(r.Replica.Generation()) == 0
 }
 
 // heedVotes looks in a peer's answer for a vote that this member has forgotten.

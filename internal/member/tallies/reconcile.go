@@ -183,13 +183,12 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 		return err
 	}
 	r.wantAccusations(d, progress, wanted)
-	namesGeneration := len(v.At().Generation) > 0
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r.commitments.forget(number, d.forgetCounted(progress))
 	for from := 0; from < len(progress.Candidates); {
 		rivals := ledger.Candidates(progress, progress.Candidates[from].Seat)
-		r.wantCandidates(d, rivals, namesGeneration, wanted)
+		r.wantCandidates(d, rivals, wanted)
 		from += len(rivals)
 	}
 	for hash, held := range d.reports {
@@ -227,7 +226,7 @@ func (r *reviewer) wantAccusations(d *tallyState, progress *wire.Progress, wante
 
 // wantCandidates is wantAccusations for one seat's reports: it wants the one that counts, or else those before the first
 // that this member holds. The first that an honest member must hold waits behind no other. The caller holds the lock.
-func (r *reviewer) wantCandidates(d *tallyState, rivals []*wire.Candidate, namesGeneration bool, wanted map[string]retriedFetch) {
+func (r *reviewer) wantCandidates(d *tallyState, rivals []*wire.Candidate, wanted map[string]retriedFetch) {
 	if seat := rivals[0].Seat; d.isForgotten(seat) || (d.lacks(seat) && r.senders.active(d, seat)) {
 		return
 	}
@@ -237,10 +236,10 @@ func (r *reviewer) wantCandidates(d *tallyState, rivals []*wire.Candidate, names
 	sure := slices.IndexFunc(rivals, func(c *wire.Candidate) bool { return r.sponsorOf(c.Vouchers) == honestSponsor })
 	for rank, c := range rivals {
 		if held := d.reports[blobs.Hash(c.Hash)]; held != nil {
-			if held.seat == c.Seat && (held.namesGeneration || !namesGeneration) {
+			if held.seat == c.Seat {
 				return
 			}
-			continue // a liar has named another seat's report, or others may refuse it since the switch
+			continue // a liar has named another seat's report
 		}
 		if rank == sure {
 			rank = 0

@@ -78,7 +78,6 @@ type tallyRef struct {
 type heldReport struct {
 	seat, width, askedAgain uint32
 	withoutCoin             bool
-	namesGeneration         bool // which on a recovered ledger it does unless it was taken before the switch to version 3
 	done                    chan struct{}
 	err                     error // set before done is closed
 

@@ -28,14 +28,6 @@ func Newcomers(roster *wire.Roster, change *wire.Change) (newcomers []*wire.Memb
 	return newcomers
 }
 
-// Newcomer is [Newcomers] for a replacement, which is all that version 1 of the rules knows. It returns nil for any other change.
-func Newcomer(roster *wire.Roster, change *wire.Change) *wire.Member {
-	if change.GetAdmit() == nil {
-		return nil
-	}
-	return Newcomers(roster, change)[0]
-}
-
 // Leavers returns the names of the members that a change retires.
 func Leavers(change *wire.Change) []string {
 	if change.GetRetire() != "" || change.GetAdmit() != nil {

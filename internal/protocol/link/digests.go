@@ -19,7 +19,7 @@ import (
 // So a long pull asks for the digest of each chunk, believes those on which f+1 members agree, and keeps only what matches them.
 const (
 	chunkBytes = 1 << 20
-	// DigestsOffset is the offset with which a caller asks for those in place of a model. A member of version 2 answers it with no bytes.
+	// DigestsOffset is the offset with which a caller asks for those in place of a model.
 	DigestsOffset = math.MaxInt32
 )
 

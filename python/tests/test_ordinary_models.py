@@ -152,3 +152,16 @@ def test_a_catboost_regressor(tmp_path: Path, loss: str) -> None:
     with running(tmp_path, records, None, terms, features=NUMBERS) as up:
         mae = up.teams[0].check(model, sample=records).exact["mae"]
     assert mae == pytest.approx(mean_absolute_error(records.stay, model.predict(records[NUMBERS])), rel=0.001)
+
+
+@pytest.mark.parametrize("fill", [1.2995, 1.2997, 1.3003, 1.3005])
+@pytest.mark.parametrize("is_scaled", [False, True])
+def test_a_fill_between_two_steps_of_a_scale_keeps_its_side(up: Consortium, fill: float, is_scaled: bool) -> None:
+    """XGBoost's thresholds are training values, and a median of an even count lies midway between two."""
+    own = TRAINING[NUMBERS].replace({"lactate": {1.3: 1.3004}})
+    steps = SimpleImputer(strategy="constant", fill_value=fill), StandardScaler() if is_scaled else None
+    model = make_pipeline(*steps, xgb()).fit(own, Y)
+    gaps = up.sample[up.sample.lactate.isna()]
+    risks = model.predict_proba(gaps[NUMBERS])[:, 1]
+    checked = up.teams[0].check(model, sample=gaps)
+    assert checked.exact["auroc"] == pytest.approx(roc_auc_score(gaps.label == "yes", risks), abs=1e-4)

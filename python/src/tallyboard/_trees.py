@@ -143,7 +143,7 @@ def onto_scales(
                 # A value that lies on the threshold keeps its side.
                 thresholds[i] = (value + (-noise if mode == b"BRANCH_LT" else noise)) * slope + offset
             elif not (is_plain and np.float32(rounded) == thresholds[i]):
-                thresholds[i] = (rounded - half) * slope + offset
+                thresholds[i] = _below_rounded(value, rounded, half, fill, noise) * slope + offset
                 moved.add(feature)
     for column, tests in doubtful.items():
         own = _as_prepared(column, sorted({value for _, _, value, _ in tests}), prepare)
@@ -155,6 +155,15 @@ def onto_scales(
             side = 1 if is_below else -1
             thresholds[i] = (value + side * half) * column.slope + column.offset
     return moved
+
+
+def _below_rounded(threshold: float, rounded: float, half: float, fill: float | None, noise: float) -> float:
+    """Returns where x < threshold goes on a scale. An imputer's fill need not be on that, and must keep its side."""
+    if fill is None or not rounded - 2 * half < fill < rounded + 2 * half or abs(fill - rounded) <= 2 * noise:
+        return rounded - half
+    if fill >= threshold - 2 * noise:
+        return min(rounded - half, (rounded - 2 * half + fill) / 2)
+    return (fill + (rounded if fill < rounded else threshold)) / 2
 
 
 def _as_prepared(column: _Column, values: list[float], prepare: _Prepare) -> dict[float, float]:

@@ -5,13 +5,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -65,6 +66,8 @@ type Submission struct {
 	// Model is the file that was sent, and is scored. If inference is proved, that is the entry's integer model.
 	// Keep it with the receipt: [Trust.Verify] takes it, and "tallyboard model export" writes it as ONNX.
 	Model []byte
+	// Warnings say what the trial could not check, and what [Entry.Force] overruled.
+	Warnings []string
 }
 
 // Entry is what a team submits.
@@ -74,34 +77,34 @@ type Entry struct {
 	Title string
 	// Model is an ONNX file, as docs/reference/models.md describes, or an earlier [Submission.Model].
 	Model []byte
-	// Risks are the model's risks on some records like the hospitals', such as a validation set. They stay on
-	// this machine. With two classes, scores are counted in bins of risk, and the model loses AUROC unless those suit it.
+	// Sample is the path of some records like the hospitals', to try the model on and to fit its bins to, as for "tallyboard submit --sample".
+	// They stay on this machine. It may be left out if the challenge has sample data.
+	Sample string
+	// Risks are the model's risks on some such records, for fitting its bins where it cannot be run. Nothing can check them, so they need Force.
 	// With several outputs that have bins, give all of one record's in their order, and then the next record's.
-	// Risks may be left out if the challenge has sample data and the model's inference can be proved.
 	Risks []float32
 	// Outputs are the labels that the model's outputs are for, in their order. A challenge with several targets
 	// needs them, unless the outputs have those names in the file.
 	Outputs []string
-	// Force is "tallyboard submit --force", and sends a model that its trial would stop. The gain was not measured. It is off because the score
+	// Force is "tallyboard submit --force", and overrules the reasons that a refusal lists, which are then the [Submission.Warnings].
+	// Beside Risks, it overrules no mistake in the model. The gain was not measured. It is off because the score
 	// can then be far off or lack figures, and still takes quota. Set it if the trial is wrong. See journal/bugs/F460-the-go-package-tried-no-model.md.
 	Force bool
 }
 
 // Submit sends a model to a challenge, and returns once it is saved. Like the command "tallyboard submit", it first tries
-// the model on the challenge's sample, and refuses one with a mistake, such as outputs in the wrong order. It has no sandbox, so it runs
-// the file with the onnxruntime of the Python in TALLYBOARD_PYTHON or on the path, or else tries an integer model of it.
-// If neither can be done, as for named inputs with no such Python, the model goes untried,
-// so run "tallyboard model check" on each new kind of model.
+// the model on a sample, and refuses one with a mistake, such as a raw logit. It has no sandbox, so it runs the file with the onnxruntime
+// of the Python in TALLYBOARD_PYTHON or on the path. With no such Python, it tries the integer model of one that is proved, and refuses any other.
 //
 // If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
 // same entry again to find out, which is safe and takes no more quota.
 func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
 	defer t.keep()
-	m, bins, err := t.prepare(ctx, e)
+	m, tried, err := t.prepare(ctx, e)
 	if err != nil {
 		return nil, exported(err)
 	}
-	return t.send(ctx, e, m.File, bins, e.Model)
+	return t.send(ctx, e, m.File, tried, e.Model)
 }
 
 // Compare is [Team.Submit] for two models, which are scored on the same patients. The score has only a [Score.Comparison], and is never ranked.
@@ -120,9 +123,9 @@ func (t *Team) Compare(ctx context.Context, first, second Entry) (*Submission, e
 	if err != nil {
 		return nil, exported(badModel(err))
 	}
-	var bins [2]*wire.Bins
+	var each [2]fitted
 	for i, e := range []Entry{first, second} {
-		bins[i], err = t.fit(ctx, models[i], e)
+		each[i], err = t.fit(ctx, models[i], e)
 		if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
 			err = wire.Refuse(refusal.Reason, "%v", pairfile.Blame(i, len(models), err))
 		}
@@ -130,84 +133,94 @@ func (t *Team) Compare(ctx context.Context, first, second Entry) (*Submission, e
 			return nil, exported(err)
 		}
 	}
-	pair, err := prepare.Pair(admitted.Spec, models, bins)
+	pair, err := prepare.Pair(admitted.Spec, models, [2]*wire.Bins{each[0].bins, each[1].bins})
 	if err != nil {
 		return nil, exported(badModel(err))
 	}
-	return t.send(ctx, first, pair.File, pair.Bins, first.Model, second.Model)
+	return t.send(ctx, first, pair.File, fitted{pair.Bins, slices.Concat(each[0].warnings, each[1].warnings)}, first.Model, second.Model)
 }
 
 func badModel(err error) error { return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err) }
 
-func (t *Team) send(ctx context.Context, e Entry, file []byte, bins *wire.Bins, sources ...[]byte) (*Submission, error) {
-	status, err := t.client.Send(ctx, t.key, e.Challenge, file, bins, e.Title, sources...)
+func (t *Team) send(ctx context.Context, e Entry, file []byte, tried fitted, sources ...[]byte) (*Submission, error) {
+	status, err := t.client.Send(ctx, t.key, e.Challenge, file, tried.bins, e.Title, sources...)
 	if err != nil {
 		return nil, exported(err)
 	}
-	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: status.File}, nil
+	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: status.File, Warnings: tried.warnings}, nil
+}
+
+// fitted is what a model that may be sent has from its trial.
+type fitted struct {
+	bins     *wire.Bins
+	warnings []string
 }
 
 // prepare converts the entry's model, and fits its bins.
-func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, *wire.Bins, error) {
+func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, fitted, error) {
 	t.client.FindNear(ctx)
 	admitted, _, err := t.client.Challenge(ctx, e.Challenge)
 	if err != nil {
-		return nil, nil, err
+		return nil, fitted{}, err
 	}
 	m, err := prepare.Convert(admitted.Spec, e.Model)
 	if err != nil {
-		return nil, nil, badModel(err)
+		return nil, fitted{}, badModel(err)
 	}
-	bins, err := t.fit(ctx, m, e)
-	return m, bins, err
+	tried, err := t.fit(ctx, m, e)
+	return m, tried, err
 }
 
-// fit tries a model as the command line does, and returns its bins.
-func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (_ *wire.Bins, err error) {
-	if !e.Force {
-		if err := t.client.RequireKnownTerms(ctx, m); err != nil {
-			return nil, err
-		}
+// fit tries a model as the command line does.
+func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (_ fitted, err error) {
+	o := trial.Options{Doubt: t.client.RequireKnownTerms(ctx, m)}
+	if o.Doubt != nil && wire.ReasonOf(o.Doubt) != wire.Reason_REASON_BAD_MODEL {
+		return fitted{}, o.Doubt
 	}
 	if err := m.CheckRisks(e.Risks); err != nil {
-		return nil, badModel(err)
+		return fitted{}, badModel(err)
 	}
-	var o trial.Options
 	if len(e.Risks) > 0 {
 		o.Predictions = e.Risks
 	}
 	if len(m.Spec.Targets) > 1 {
 		o.Outputs = e.Outputs
 	}
-	needsSample := len(e.Risks) == 0 && target.WithBins(target.Tables(m.Spec.Targets)) > 0
 	if m.Spec.Sample != nil {
 		o.Sample, err = t.client.SampleRecordsInProcess(ctx, m.Spec)
 	}
-	if err != nil && (needsSample || wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND) { // its organiser may not have published it
-		return nil, err
+	if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND { // its organiser may not have published it
+		return fitted{}, err
+	}
+	if e.Sample != "" {
+		o.Public = o.Sample
+		o.Sample, err = challenge.LoadSampleInProcess(e.Sample, m.Spec)
+		if err != nil {
+			return fitted{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "the entry's Sample: %v", err)
+		}
 	}
 	return tryHere(ctx, m, o, e.Force)
 }
 
 // asFields words the command line's advice for an [Entry].
-var asFields = strings.NewReplacer("add --force", "set Force", "--outputs", "Outputs", ", or outputs= in Python", "")
+var asFields = strings.NewReplacer("add --force", "set Force", "--force", "Force", "--sample", "Sample", "--outputs", "Outputs", ", or outputs= in Python", "")
 
-func tryHere(ctx context.Context, m *prepare.Model, o trial.Options, force bool) (*wire.Bins, error) {
-	result, errTrial := trial.Machine{}.Run(ctx, m, o)
+func tryHere(ctx context.Context, m *prepare.Model, o trial.Options, force bool) (fitted, error) {
+	result, err := trial.Machine{}.Run(ctx, m, o)
 	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+		return fitted{}, context.Cause(ctx)
 	}
-	bins, err := result.Verdict(m, o, errTrial, force)
-	if err != nil && trial.IsUntried(errTrial) && result.FarOff == nil {
-		if trial.MayPass(errTrial) {
-			return nil, errors.New(asFields.Replace(err.Error()))
-		}
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
-	}
+	bins, err := result.Verdict(m, o, err, force)
 	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
-		return nil, wire.Refuse(refusal.Reason, "%s", asFields.Replace(refusal.Message))
+		return fitted{}, wire.Refuse(refusal.Reason, "%s", asFields.Replace(refusal.Message))
 	}
-	return bins, err
+	if err != nil {
+		return fitted{}, errors.New(asFields.Replace(err.Error()))
+	}
+	for i, warning := range result.Warnings {
+		result.Warnings[i] = asFields.Replace(warning)
+	}
+	return fitted{bins, result.Warnings}, nil
 }
 
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs

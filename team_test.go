@@ -1,8 +1,10 @@
 package tallyboard
 
 import (
+	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -25,6 +27,7 @@ func TestLogitsAreRefusedAsRisksAndNotAsNumbers(t *testing.T) {
 
 func TestAModelOfSeveralTargetsMustSayWhatItsOutputsAreFor(t *testing.T) {
 	spec := &wire.ChallengeSpec{Features: []string{"x", "y"}, Targets: []*wire.Target{{Label: "a", Classes: []string{"0", "1"}}, {Label: "b", Classes: []string{"0", "1"}}}}
+	t.Setenv(trial.PythonVariable, python)
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 2)}), onnx.DataType_FLOAT, 2)
 	for i, outputs := range [][]string{{"a", "b"}, {"b", "a"}, {"a"}, nil} {
@@ -48,14 +51,32 @@ func TestAnEntrysRisksPlaceItsBins(t *testing.T) {
 	for i := range 1000 {
 		e.Risks = append(e.Risks, float32(i)/10_000)
 	}
-	e.Risks = append(e.Risks, 1) // so that they span the model's own
 	if _, _, err := team.prepare(t.Context(), e); wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
-		t.Errorf("risks that are not the model's got %v", err)
+		t.Errorf("without Force, it got %v", err)
 	}
 	e.Force = true
-	_, bins, err := team.prepare(t.Context(), e)
-	if among, _ := slices.BinarySearch(must(bins, err).Edges, 0.1); among < len(bins.Edges)*2/3 {
+	_, tried, err := team.prepare(t.Context(), e)
+	bins := must(tried, err).bins
+	if among, _ := slices.BinarySearch(bins.Edges, 0.1); among < len(bins.Edges)*2/3 {
 		t.Errorf("the edges are %v", bins.Edges)
+	}
+}
+
+func TestAnEntrysSamplePlacesItsBins(t *testing.T) {
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	e, table := survivalModel(1, "Identity"), "x,y\n"
+	for i := range 200 {
+		table += fmt.Sprintf("%v,0\n", 5+float64(i)/100)
+	}
+	e.Challenge, e.Sample = "survival", filepath.Join(t.TempDir(), "own.csv")
+	if _, _, err := team.prepare(t.Context(), e); wire.ReasonOf(err) != wire.Reason_REASON_MALFORMED {
+		t.Errorf("with no such file, it got %v", err)
+	}
+	must(0, os.WriteFile(e.Sample, []byte(table), 0o600))
+	_, tried, err := team.prepare(t.Context(), e)
+	if edges := must(tried, err).bins.Edges; edges[len(edges)/2] < 5 {
+		t.Errorf("the edges are %v", edges)
 	}
 }
 
@@ -65,7 +86,7 @@ func TestARawLogitIsRefusedThoughTheEntryHasRisks(t *testing.T) {
 	b, width := onnx.NewBuilder(), len(must(team.client.Terms(t.Context(), "mortality")).Features)
 	weights := b.Constant(onnx.NewTensor(slices.Repeat([]float32{1}, width), width, 1))
 	b.Output(b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, width), weights}), onnx.DataType_FLOAT, 1)
-	_, _, err := team.prepare(t.Context(), Entry{Challenge: "mortality", Model: b.Model().Bytes(), Risks: []float32{0.1, 0.4, 0.7}})
+	_, _, err := team.prepare(t.Context(), Entry{Challenge: "mortality", Model: b.Model().Bytes(), Risks: []float32{0.1, 0.4, 0.7}, Force: true})
 	if wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
 		t.Errorf("got %v", err)
 	}
@@ -74,8 +95,8 @@ func TestARawLogitIsRefusedThoughTheEntryHasRisks(t *testing.T) {
 func TestRisksThatCannotBeTheModelsAreRefused(t *testing.T) {
 	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
 	defer team.Close()
-	for _, risk := range []float32{0.999, float32(math.NaN())} {
-		e := Entry{Challenge: "mortality", Model: must(os.ReadFile("samples/mortality/linear.onnx")), Risks: slices.Repeat([]float32{0.99, risk}, 400)}
+	for _, risk := range []float32{7, float32(math.NaN())} {
+		e := Entry{Challenge: "mortality", Model: must(os.ReadFile("samples/mortality/linear.onnx")), Risks: slices.Repeat([]float32{0.99, risk}, 400), Force: true}
 		if _, _, err := team.prepare(t.Context(), e); wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
 			t.Errorf("%v: got %v", risk, err)
 		}

@@ -1,6 +1,6 @@
 # F461: a model that nothing on the team's machine can run is sent untried
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** reading the fix of F460.
 
@@ -13,10 +13,10 @@ Only read: a want of memory within an unguarded model's run counts as a failed r
 The check needs the model's answers on labelled records, and given risks have no labels.
 
 ## Fix
-F460 tries Python and then an integer model, which covers linear models, trees and most networks. Named inputs and large images have no integer form, so only Python tries them ([F512](F512-named-inputs-went-untried.md)). To refuse the rest would break every right program that sends such a model with its risks.
+A model that nothing has run is not sent without force. A proved one is tried as its integer model, which is what is scored. No other is converted for a trial. Any end of Python after it has begun the script stops the model, whatever its exit status.
 
 ## Cost
-None.
+A program that sends an unproved model with its risks must install `onnxruntime`, or set `Force`.
 
 ## Tests
-`trial.TestAReversedModelThatNothingHereCanRunIsStopped` is marked as expected to fail.
+`trial.TestWithNoRuntimeOnlyAModelThatIsProvedIsTriedAndSent`, `TestWithNoRuntimeAReversedModelIsRefusedAndSoIsOneThatIsNotProved`, `TestATrialThatPythonBeganAndBrokeOffStopsAModel`.

@@ -17,6 +17,7 @@ Stricter forms refused sound models: see F281, F423 and F514.
 
 ## Fix
 No sample judges what a model means. Its team [states its words and classes](../2027-01-10-a-team-states-what-its-model-means.md).
+Given risks need force. A file's classes go by their places, and [one check](../2027-01-10-ask-or-refuse-in-the-trial-and-the-converter.md) stops it if any is clearly worse than chance. A swap of neighbours that is not is a [limit](../../docs/limits.md#for-a-team).
 
 ## Tests
-`test_a_word_of_the_models_own` and `test_three_classes_in_an_encoders_order`.
+`test_a_word_of_the_models_own` and `test_three_classes_in_an_encoders_order`, and `trial.TestGivenRisksNeedForceWhichThenOverrulesNoMistake`.

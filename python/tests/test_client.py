@@ -62,16 +62,13 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
         team.verify(score.receipt)
 
 
-def test_a_narrow_group_can_be_counted_in_bins_that_could_not_be_sent_with_it(two: Consortium) -> None:
+def test_a_narrow_group_can_be_counted_in_given_bins(two: Consortium) -> None:
     team, x = two.teams[0], two.records.drop(columns="label")
     model = LogisticRegression(max_iter=1000).fit(x, two.sample.label)
     bins = team.check(model).raw["trial"]["bins"]
     risks = model.predict_proba(x)[:, 0]
     group = pd.concat([two.sample[risks < np.quantile(risks, 0.03)]] * 5)
-    with pytest.warns(tallyboard.TallyboardWarning, match="bins that were given"):
-        assert team.check(model, sample=group, bins=bins).metrics
-    with pytest.raises(tallyboard.BadModel, match="bins that were given"):
-        team.submit(model, sample=group, bins=bins, progress=None)
+    assert team.check(model, sample=group, bins=bins).bins == bins
 
 
 def test_a_published_score_needs_no_patience(two: Consortium) -> None:
@@ -121,7 +118,8 @@ def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two
     for call in team.check, team.submit:
         with pytest.raises(tallyboard.BadModel, match=r"would count as tied.*Sigmoid"):
             call(raw, sample=two.sample)
-    assert team.submit(raw, sample=two.sample, force=True, wait=False).number
+    with pytest.warns(tallyboard.TallyboardWarning, match=r"sent all the same.*Sigmoid"):
+        assert team.submit(raw, sample=two.sample, force=True, wait=False).number
 
     exact = roc_auc_score(y, fitted.predict_proba(x[fitted.feature_names_in_])[:, 1])
     assert team.check(fitted, sample=two.sample, classes=["well", "ill"]).exact["auroc"] == pytest.approx(

@@ -50,7 +50,8 @@ def drawn_patients(seed: int, count: int) -> pd.DataFrame:
     for number in range(count):
         field = ndimage.gaussian_filter(random.normal(size=(random.integers(2, 7), 8, 8)), 1)
         spot, age = np.digitize(field, [0.05, 0.3]), random.integers(20, 90)
-        scan = (spot + 0.5 + random.normal(0, 0.3, spot.shape)).clip(0, 2.9 if number % 10 else 9).astype("float32")
+        most = 2.9 if number % 10 or not seed else 9  # the challenge's sample has no such patient
+        scan = (spot + 0.5 + random.normal(0, 0.3, spot.shape)).clip(0, most).astype("float32")
         row = {"id": f"{seed}-{number}", "age": age, "sex": "fm"[number % 2], "scan": scan, "spot": spot}
         rows.append(
             row | {"spot_spacing": f"{1 + number % 3} 1 0.5", "ill": "yes" if random.random() < age / 100 else "no"}
@@ -101,15 +102,9 @@ def test_exact_figures_are_scipys_in_the_trial_the_score_and_each_subgroup(tmp_p
     model, sample = onnx.parser.parse_model(MODEL), drawn_patients(0, 60)
     with running(tmp_path, '"off"', 60) as (team, records, about):
         assert all(map(np.array_equal, team.sample("trial").scan, sample.scan))
-        with pytest.warns(tallyboard.TallyboardWarning, match="for the masks of"):
-            check, score = team.check(model, "trial"), team.submit(model, "trial", receipt=tmp_path / "a.receipt")
-        with pytest.raises(tallyboard.BadModel, match="no usable mask"):
-            team.submit(
-                onnx.parser.parse_model(
-                    MODEL.replace("drawn = Cast <to = 7> (scan)", "x = Add(scan, hundred) drawn = Cast <to = 7> (x)")
-                ),
-                "trial",
-            )
+        check, score = team.check(model, "trial"), team.submit(model, "trial", receipt=tmp_path / "a.receipt")
+        with pytest.raises(tallyboard.BadModel, match=r"no usable mask for \d of 60 patients"):
+            team.submit(model, "trial", sample=tmp_path / "records/h1")
         assert team.leaderboard("trial").dice.tolist() == [pytest.approx(score.metrics["dice"], abs=1e-6)]
         for page, words in {
             "challenges/trial/about": "[1, 2 to 6, 8, 8]",

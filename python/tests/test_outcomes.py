@@ -180,7 +180,7 @@ def test_number(number: Consortium, kind: str) -> None:
 @pytest.mark.parametrize("kind", MULTI_LABEL)
 def test_several_labels(labels: Consortium, kind: str) -> None:
     model = encoded(MULTI_LABEL[kind]()).fit(X, TRAINING[LABELS])
-    score, risks = labels.teams[0].submit(model, progress=None), model.predict_proba(TEST[FEATURES])
+    score, risks = labels.teams[0].submit(model, outputs=LABELS, progress=None), model.predict_proba(TEST[FEATURES])
     risks = np.column_stack([each[:, 1] for each in risks]) if isinstance(risks, list) else risks
     each = metrics.roc_auc_score(TEST[LABELS], risks, average=None)
     assert [score.tables[label].metrics["auroc"] for label in LABELS] == pytest.approx(each, abs=0.002)
@@ -235,7 +235,7 @@ def test_a_risk_that_runs_the_wrong_way_is_not_sent(time: Consortium) -> None:
         time.teams[0].submit(encoded(linear_model.Ridge()).fit(X, TRAINING.days))
 
 
-def test_the_order_of_outputs_must_be_stated_where_no_sample_shows_it(tmp_path: Path) -> None:
+def test_the_order_of_outputs_must_be_stated(tmp_path: Path) -> None:
     sample = TRAINING[:60]
     terms = COLUMNS.replace('sample = "sample.csv"', "") + f'labels = {LABELS}\nclasses = ["0", "1"]'
     with running(tmp_path, TEST, None, terms, features=FEATURES) as up:
@@ -250,7 +250,8 @@ def test_the_order_of_outputs_must_be_stated_where_no_sample_shows_it(tmp_path: 
         ordered = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS])
         file = tallyboard.to_onnx(ordered, team.challenge())
         team.check(ordered, sample=sample, outputs=LABELS)
-        team.check(file, sample=TRAINING)
+        with pytest.raises(tallyboard.BadModel, match="say so with"):
+            team.check(file, sample=TRAINING)
         team.submit(file, sample=sample, outputs=LABELS, wait=False)
         each = {label: encoded(linear_model.LogisticRegression()).fit(X, TRAINING[label]) for label in LABELS[::-1]}
         team.check(tallyboard.to_onnx(each, team.challenge()), sample=sample[FEATURES])
@@ -265,9 +266,9 @@ def test_the_challenges_sample_shows_a_falsely_stated_order_though_the_team_has_
         for order in (["bleed", "sepsis", "fall"], LABELS)
     )
     for sample in X, TRAINING[:12]:
-        with pytest.raises(tallyboard.BadModel, match="wrong order"):
+        with pytest.raises(tallyboard.BadModel, match="worse than chance"):
             team.check(swapped, sample=sample, outputs=LABELS)
-        with pytest.raises(tallyboard.BadModel, match="wrong order"):
+        with pytest.raises(tallyboard.BadModel, match="worse than chance"):
             team.submit(swapped, sample=sample, outputs=LABELS, wait=False)
     team.check(ordered, sample=X, outputs=LABELS)
 
@@ -282,7 +283,7 @@ def test_the_sample_beside_a_challenges_file_shows_a_falsely_stated_order(labels
     Path("challenge.toml").write_text(terms + f'labels = {LABELS}\nclasses = ["0", "1"]\n' + COLUMNS)
     flags = ["--challenge=challenge.toml", "--sample=own.csv", "--outputs=" + ",".join(LABELS)]
     check = subprocess.run([_program.find(), "model", "check", "model.onnx", *flags], capture_output=True, check=False)
-    assert b"wrong order" in check.stderr
+    assert b"worse than chance" in check.stderr
 
 
 def test_a_dict_is_taken_though_its_labels_are_too_long_to_name_an_output(tmp_path: Path) -> None:

@@ -178,12 +178,11 @@ def test_a_zipped_sample_is_unpacked_no_further_than_the_program_read_it(monkeyp
     ("outputs", "stated", "is_labelled", "refusal"),
     [
         ("liver tumour", "", False, None),
-        ("low high", "", True, None),
+        ("low high", "", True, "not named after the targets"),
         ("low high", "ill,liver,tumour", False, None),
         ("low high", "", False, "not named after the targets"),
         ("tumour liver", "", False, "would be scored as"),
         ("low high", "ill,tumour,liver", False, "would be scored as"),
-        ("high low", "ill,liver,tumour", True, "wrong order"),
     ],
 )
 @pytest.mark.parametrize("labels", [[0, 1], [0, 1, 2]])

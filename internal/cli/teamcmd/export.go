@@ -86,7 +86,7 @@ func certifiedModel(ctx context.Context, c *cli.Connection, submission string, f
 }
 
 func (a *app) integerModel(cmd *cobra.Command, r *cli.Remote, nameOrFile string, options *binOptions, file []byte) (*wire.ChallengeSpec, *proving.Model, error) {
-	spec, _, err := a.findSpec(cmd, r, nameOrFile, "")
+	spec, _, err := a.findSpec(cmd, r, nameOrFile, "", false)
 	if err != nil {
 		return nil, nil, err
 	}

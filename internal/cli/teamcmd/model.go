@@ -45,7 +45,7 @@ func (a *app) modelCheck() *cobra.Command {
 		Long: `Check a model as the members will, then run it in the hospitals' sandbox on sample records.
 If its inference will be proved, also see how often the integer model that is scored agrees with it.
 On a labelled sample it shows the figures of your model, of the scored one without its bins, and of that in its bins.
-The check fails on a mistake such as a raw logit, or if the scored model is far from yours before any bins.
+The check fails on each mistake that would stop "submit", such as a raw logit, a NaN, or answers that are clearly worse than chance.
 The model does not leave this machine, and no quota is used.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -56,7 +56,7 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		spec, sample, err := a.findSpec(cmd, r, nameOrFile, options.sample)
+		spec, sample, err := a.findSpec(cmd, r, nameOrFile, options.sample, true)
 		if err != nil {
 			return err
 		}
@@ -78,13 +78,7 @@ The model does not leave this machine, and no quota is used.`,
 			report.Cost = m.Original.Cost
 		}
 		report.Trial, err = a.try(cmd.Context(), m, sample, given)
-		if errors.Is(err, trial.ErrNoSample) {
-			err = fmt.Errorf("%w. Give --sample, with records like the hospitals'", err)
-		}
-		if report.Trial != nil && report.Trial.Result != nil && options.sample != "" && options.bins != "" {
-			report.Trial.excuseMisfit()
-		}
-		if report.Trial != nil && report.Trial.Result != nil && report.Trial.FarOff != nil {
+		if report.Trial != nil && report.Trial.FarOff != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model passed admission, but %v", report.Trial.FarOff)
 		}
 		if errors.Is(err, trial.ErrNoSample) || (errors.Is(err, trial.ErrNoRuntime) && runtime.GOOS != "linux") {
@@ -100,13 +94,6 @@ The model does not leave this machine, and no quota is used.`,
 		return a.Print(report, report.write)
 	}
 	return cmd
-}
-
-// excuseMisfit is for a team that counts records of its choice in a score's bins. The figures that it is shown are true of those.
-func (t *trialReport) excuseMisfit() {
-	if misfit, ok := t.FarOff.(trial.Misfit); ok {
-		t.FarOff, t.Warnings = nil, append(t.Warnings, fmt.Sprintf("with this sample the model would not be sent, because %v.", misfit))
-	}
 }
 
 // warnOfDoubt is for commands that send nothing, and may have no ledger to ask.
@@ -128,13 +115,13 @@ func challengeFlags(cmd *cobra.Command, nameOrFile *string) *cli.Remote {
 var errNoTrustForName = errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")
 
 // findSpec returns a challenge's terms, and the records to try a model on.
-func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath string) (spec *wire.ChallengeSpec, s sample, err error) {
+func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath string, forTrial bool) (spec *wire.ChallengeSpec, s sample, err error) {
 	if strings.ContainsAny(nameOrFile, "./") { // which no name does
 		spec, err = challenge.Read(nameOrFile)
 		if err == nil {
-			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)))
+			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)), forTrial)
 		}
-		if beside := sampleBeside(nameOrFile, spec); err == nil && samplePath != "" && beside != "" && trial.MayBeMisordered(spec) {
+		if beside := sampleBeside(nameOrFile, spec); err == nil && samplePath != "" && beside != "" && forTrial && !challenge.IsItsSample(samplePath, spec) {
 			s.public, err = challenge.LoadSample(beside, spec)
 		}
 		return spec, s, err
@@ -146,7 +133,7 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 		admitted, _, err := c.Challenge(ctx, nameOrFile)
 		if err == nil {
 			spec = admitted.Spec
-			s, err = loadSample(ctx, c, spec, samplePath)
+			s, err = loadSample(ctx, c, spec, samplePath, forTrial)
 		}
 		return err
 	})

@@ -36,7 +36,7 @@ These are the file's own outputs, and not those of its integer model.`,
 		if err != nil {
 			return err
 		}
-		spec, sample, err := a.findSpec(cmd, r, nameOrFile, samplePath)
+		spec, sample, err := a.findSpec(cmd, r, nameOrFile, samplePath, false)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ The file does not leave this machine.`,
 	}
 	r := challengeFlags(cmd, &nameOrFile)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		spec, _, err := a.findSpec(cmd, r, nameOrFile, args[0]) // which checks any labels
+		spec, _, err := a.findSpec(cmd, r, nameOrFile, args[0], false) // which checks any labels
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,8 @@ or with --wait once it has a score. Sending the same model again, with the same 
 
 The model first runs here on sample records, to try it and to fit the bins that it brings.
 They are the challenge's own, or else those of --sample, and stay on this machine.
-A model that the trial finds a mistake in is not sent, and nor is one that needs bins and has no records to fit them to.
+A model is not sent if the trial finds a mistake in it, if nothing here has run it, or if it needs bins and has no records to fit them to.
+The refusal lists every reason. --force overrules those, and prints each as a warning. Beside --risks, it overrules no mistake.
 
 If its inference can be proved, the model is converted here, and its integer model is what is sent and scored.
 That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two together.`,
@@ -44,7 +45,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 	// This sends a model that the trial would stop. The gain was not measured. It is off because the score can then be far off or lack figures, and
 	// still takes quota: in bins that did not fit, an AUROC of 0.85 was once given as 0.5000. Give it if the trial is wrong, or those figures do not
 	// matter. See journal/bugs/W5-guessed-bins.md.
-	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off, or if it has no bins and so gets no figure that needs them")
+	cmd.Flags().BoolVar(&options.force, "force", false, "send the model despite the reasons that its refusal lists")
 	// On hard cases this won back up to 0.04 of average precision. It is off because it needs a score, and takes quota like any submission. Give it
 	// if a score's figure lies low within its bounds without bins. See journal/2027-01-08-the-team-submits-the-step-model.md.
 	cmd.Flags().StringVar(&options.refit, "refit", "", "move the cuts between the bins to where the score of submission `NUMBER` shows that they are needed")

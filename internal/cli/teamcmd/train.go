@@ -72,7 +72,7 @@ func readJob(ctx context.Context, c *cli.Connection, path string) (*training.Pla
 	}
 	var public sample
 	if err == nil {
-		public, err = loadSample(ctx, c, challenge.Spec, "")
+		public, err = loadSample(ctx, c, challenge.Spec, "", false)
 	}
 	if err == nil && public.set != nil {
 		err = prepare.CheckScaling(plan, public.set)

@@ -27,11 +27,20 @@ type SampleHashes struct {
 
 // LoadSample reads records to try a model on. They need no subgroups, and are unlabelled if they have no label column.
 func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
+	return loadNamed(path, spec, false)
+}
+
+// LoadSampleInProcess is [LoadSample] for someone else's program, and its user's own file: see [records.Schema.InProcess].
+func LoadSampleInProcess(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
+	return loadNamed(path, spec, true)
+}
+
+func loadNamed(path string, spec *wire.ChallengeSpec, inProcess bool) (*records.Set, error) {
 	if err := form.CheckBundles(spec); err != nil { // a challenge's file reads its sample before it is checked
 		return nil, err
 	}
 	schema := sampleSchema(spec)
-	schema.OnLedger = IsItsSample(path, spec)
+	schema.InProcess, schema.OnLedger = inProcess, IsItsSample(path, spec)
 	return loadSample(path, schema)
 }
 

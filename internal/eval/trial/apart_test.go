@@ -8,6 +8,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // The scored form clips a number to the target's range, and rounds it to its scale. Neither makes another model of it.
@@ -24,6 +26,19 @@ func TestARegressionThatLeavesItsRangeOrHardlyVariesHasNotMoved(t *testing.T) {
 		b.Output(b.Op("Add", []string{product, b.Constant(onnx.NewTensor(line[1:]))}), onnx.DataType_FLOAT, 1)
 		if r := must(try(t, spec, b.Model().Bytes(), sample, nil)); r.FarOff != nil {
 			t.Errorf("%s: %v", name, r.FarOff)
+		}
+	}
+}
+
+func TestRisksThatOnlyTheRuntimeRoundsToZeroHaveNotMoved(t *testing.T) {
+	table := target.Tables([]*wire.Target{target.Numbered(2, 8)})[0]
+	for size, isFar := range map[float32]bool{1e-34: false, 1e-4: true} {
+		own, scored := answers{risks: make([]float32, 200)}, answers{}
+		for record := range 200 {
+			scored.risks = append(scored.risks, size*float32(1+record))
+		}
+		if err := farApart(table, own, scored); (err != nil) != isFar {
+			t.Errorf("risks of about %v: %v", size, err)
 		}
 	}
 }

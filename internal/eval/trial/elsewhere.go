@@ -37,7 +37,7 @@ func (o *outcome) noteMasks(patient int, masks [][]byte) error {
 	return nil
 }
 
-// compareWithElsewhere takes what the file made of a sample as hospitals run it, and sets FarOff if any other runtime would answer otherwise.
+// compareWithElsewhere takes what the file made of a sample as hospitals run it, and adds to FarOff if any other runtime would answer otherwise.
 func (r *Result) compareWithElsewhere(ctx context.Context, on Machine, m *prepare.Model, sample *records.Set, guarded *outcome) error {
 	plain, err := m.Original.Unguarded(m.File, model.TaskOf(m.Spec))
 	if err != nil {
@@ -53,9 +53,9 @@ func (r *Result) compareWithElsewhere(ctx context.Context, on Machine, m *prepar
 		return fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
 	if n := guarded.differsIn(elsewhere, sample.Len()); n > 0 {
-		r.FarOff = fmt.Errorf("on %d of %d records, hospitals would run it otherwise than your own runtime does. They take a number under 1e-38 as 0, "+
+		r.FarOff = also(r.FarOff, fmt.Errorf("on %d of %d records, hospitals would run it otherwise than your own runtime does. They take a number under 1e-38 as 0, "+
 			"and an index outside its axis as the nearest inside, and let one NaN spoil a whole transposed convolution of a volume. "+
-			"Rescale such numbers, clamp the indices, or replace each NaN beforehand", n, sample.Len())
+			"Rescale such numbers, clamp the indices, or replace each NaN beforehand", n, sample.Len()))
 	}
 	return nil
 }

@@ -86,7 +86,7 @@ func TestWithoutARuntimeTheIntegerModelGivesTheBins(t *testing.T) {
 	t.Setenv(ort.PathVariable, "nowhere")
 	t.Setenv(PythonVariable, "nowhere")
 	got, err := try(t, spec, b.Model().Bytes(), sample, nil)
-	if !errors.Is(err, ErrCannotRun) || !slices.EqualFunc(got.Bins.GetEdges(), want, func(a, b float32) bool { return max(a/b, b/a) < 1.3 }) {
+	if err != nil || got.Exact != nil || got.Agreement != nil || len(got.Warnings) != 1 || !slices.EqualFunc(got.Bins.GetEdges(), want, func(a, b float32) bool { return max(a/b, b/a) < 1.3 }) {
 		t.Errorf("got %v and the edges %v, want them near %v", err, got.Bins.GetEdges(), want)
 	}
 }

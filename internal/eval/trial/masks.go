@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,39 +19,30 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// runWithMasks tries a model on any other targets as if those were all, and then on the masks.
-func (on Machine) runWithMasks(ctx context.Context, m *prepare.Model, o Options) (r *Result, err error) {
-	r, others, sample := &Result{Warnings: []string{}}, *m, o.Sample
+// runWithMasks tries a model on the targets that are not masks as if those were all, and then on any masks.
+func (r *Result) runWithMasks(ctx context.Context, on Machine, m *prepare.Model, o Options) error {
+	if len(target.WithoutMasks(m.Spec.Targets)) == len(m.Spec.Targets) {
+		return r.run(ctx, on, m, o)
+	}
+	others, sample := *m, o.Sample
 	others.Spec, o.Sample = proto.CloneOf(m.Spec), sample.WithoutMasks()
 	others.Spec.Targets = target.WithoutMasks(m.Spec.Targets)
 	if len(others.Spec.Targets) > 0 {
-		r, err = on.run(ctx, &others, o)
-	}
-	isKnown, misnamed := m.Original.NamesItsMasks(o.Outputs)
-	switch {
-	case r == nil:
-		return nil, err
-	case err == nil && sample == nil:
-		err = ErrNoSample
-	case err == nil:
-		var isShown bool
-		guarded := new(outcome)
-		isShown, err = r.tryMasks(ctx, on, m.Spec, m.Original, sample, guarded)
-		isKnown = isKnown || isShown
-		if err == nil {
-			err = r.compareWithElsewhere(ctx, on, m, sample, guarded)
+		if err := r.run(ctx, on, &others, o); err != nil {
+			return err
 		}
 	}
-	r.FarOff = cmp.Or(r.FarOff, misnamed)
-	if r.FarOff == nil && !isKnown {
-		r.FarOff = unknownOrder(m.Spec)
+	if sample == nil {
+		return ErrNoSample
 	}
-	return r, err
+	guarded := new(outcome)
+	if err := r.tryMasks(ctx, on, m.Spec, m.Original, sample, guarded); err != nil {
+		return err
+	}
+	return r.compareWithElsewhere(ctx, on, m, sample, guarded)
 }
 
-// tryMasks also reports whether the sample shows the masks to be in the challenge's order.
-func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set, into *outcome) (_ bool, err error) {
-	swaps, isShown := swapsOf(m, sample)
+func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set, into *outcome) (err error) {
 	var (
 		judge = sample.NewJudge()
 		mu    sync.Mutex
@@ -67,41 +57,26 @@ func (r *Result) tryMasks(ctx context.Context, on Machine, spec *wire.ChallengeS
 		if err := into.noteMasks(patient, masks); err != nil || judge == nil {
 			return err
 		}
-		err := judge.Score(patient, masks)
-		for _, s := range swaps {
-			err = cmp.Or(err, s.score(patient, masks))
-		}
-		return err
+		return judge.Score(patient, masks)
 	})
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", ErrCannotRun, err)
+		return fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
 	failed := sample.Len() - len(drawn)
 	r.Records, r.Failed = sample.Len(), max(r.Failed, failed)
 	if failed > 0 {
-		r.warn("the model gave an error, NaN or an unknown label for the masks of %d of %d patients. Hospitals give those the worst scores, and will not tell you.", failed, r.Records)
-	}
-	if failed == r.Records {
-		r.FarOff = cmp.Or(r.FarOff, fmt.Errorf("it drew no usable mask for any of the %d patients; if submitted, it would use quota and get the worst scores", failed))
+		r.FarOff = also(r.FarOff, fmt.Errorf("it drew no usable mask for %d of %d patients, but gave an error, NaN or an unknown label. Hospitals would give those the worst scores, and not tell you", failed, r.Records))
 	}
 	if judge == nil {
-		return isShown, nil
+		return nil
 	}
 	regions, err := regionsOf(spec, judge, r.Records)
 	if err != nil {
-		return false, err
-	}
-	for _, s := range swaps {
-		swapped, err := regionsOf(spec, s.Judge, r.Records)
-		if err != nil {
-			return false, err
-		}
-		isBetter, wrong := s.judge(m, regions, swapped)
-		isShown, r.FarOff = isShown && isBetter, cmp.Or(r.FarOff, wrong)
+		return err
 	}
 	r.Tables, r.Classes, r.Matrix = append(r.Tables, regions...), nil, nil
 	r.Metrics = new(r.Tables.Overall())
-	return isShown, nil
+	return nil
 }
 
 func regionsOf(spec *wire.ChallengeSpec, judge *segment.Judge, patients int) (metrics.Tables, error) {

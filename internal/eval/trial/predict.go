@@ -17,6 +17,8 @@ const PythonVariable = "TALLYBOARD_PYTHON"
 type Machine struct {
 	// Sandbox is Predict of package confined. It is nil in someone else's program.
 	Sandbox func(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error)
+
+	keepsDenormals *bool // is set, unless it is nil, by a Python that cannot take them as 0 as hospitals do
 }
 
 func (on Machine) predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
@@ -44,18 +46,19 @@ func (on Machine) predictJudged(ctx context.Context, m *model.Model, set *record
 	}
 	for _, program := range programs {
 		p, errPython := startPython(ctx, program, m)
-		if errPython == nil {
-			predictions, errPython = p.predict(set, judge)
-			errPython = p.end(errPython)
+		if errors.Is(errPython, errNoPython) {
+			continue
 		}
-		if errPython == nil || errors.Is(errPython, errKilled) {
-			return predictions, errPython
+		if errPython != nil {
+			return nil, errPython
 		}
-		if p != nil {
-			break // the judge must not be given a patient twice
+		if on.keepsDenormals != nil && p.keepsDenormals && !m.IsUnguarded() {
+			*on.keepsDenormals = true
 		}
+		predictions, errPython = p.predict(set, judge)
+		return predictions, p.end(errPython)
 	}
-	return nil, fmt.Errorf("%w: %w, and %s could not run it (\"pip install onnxruntime\" lets it)", ErrNoRuntime, err, programs[0])
+	return nil, fmt.Errorf("%w: %w, and %s has no onnxruntime. Run \"pip install onnxruntime\", or name a Python that has it in %s", ErrNoRuntime, err, programs[0], PythonVariable)
 }
 
 // MayPass reports whether a trial's error is a trouble that another trial on this machine may not have, such as a process that was killed.

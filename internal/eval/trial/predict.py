@@ -1,33 +1,20 @@
 """Runs a model for python.go. The input is the file and then calls: a count of records, and each of the model's inputs as float32.
 
-It greets first. The file and each call get a byte, which is 1 for success. A call's is followed by the size and the bytes of each output.
+It greets first, and then answers with a byte, which is 1 for yes: whether it has onnxruntime, whether denormal numbers are kept once the file is loaded,
+and whether each call succeeded. That is followed by the size and the bytes of each output.
 """
 
 import sys
 
 sys.path = [folder for folder in sys.path if folder]  # so that no file in the working directory stands in for a package
 
+import importlib.util
 import json
 import math
 import os
 
 replies = os.fdopen(os.dup(1), "wb")
 os.dup2(2, 1)  # so that nothing that is printed passes for a reply
-
-
-def end_if_out_of_memory(error: BaseException) -> None:
-    """Ends as if killed, since another run may succeed. The runtime and the loader say so only in an error's text."""
-    signs = "bad_alloc", "Failed to allocate memory", "failed to map segment"
-    if isinstance(error, MemoryError) or any(sign in str(error) for sign in signs):
-        os._exit(128 + 9)
-
-
-sys.excepthook = lambda kind, error, trace: end_if_out_of_memory(error)
-
-import numpy as np
-import onnxruntime
-
-TYPES = {"tensor(float)": "f4", "tensor(double)": "f8", "tensor(int32)": "i4", "tensor(int64)": "i8", "tensor(bool)": "?"}
 
 
 def answer(reply: bytes) -> None:
@@ -37,6 +24,13 @@ def answer(reply: bytes) -> None:
 
 terms, read = json.loads(sys.argv[1]), sys.stdin.buffer.read
 answer(terms["greeting"].encode())
+answer(bytes([importlib.util.find_spec("onnxruntime") is not None]))
+
+import numpy as np
+import onnxruntime
+
+TYPES = {"tensor(float)": "f4", "tensor(double)": "f8", "tensor(int32)": "i4", "tensor(int64)": "i8", "tensor(bool)": "?"}
+
 options = onnxruntime.SessionOptions()  # as at a hospital: see ort.NewOptions
 options.intra_op_num_threads = options.inter_op_num_threads = 1
 options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
@@ -45,7 +39,8 @@ options.add_session_config_entry("session.set_denormal_as_zero", "0" if terms["i
 session = onnxruntime.InferenceSession(read(terms["size"]), options, providers=["CPUExecutionProvider"])
 types = {given.name: TYPES[given.type] for given in session.get_inputs()}
 
-answer(b"\1")
+# That setting acts only on x86, and there on this very thread.
+answer(bytes([bool(np.ones(1, "u4").view("f4")[0] != 0)]))
 while count := read(4):
     inputs = {}
     for given in terms["inputs"]:

@@ -51,7 +51,7 @@ func predictOwn(spec *wire.ChallengeSpec, set *records.Set, run func(*records.Se
 		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
 	p := &Predictions{Rows: make([][]float32, set.Len())}
-	p.addAnswers(target.Tables(target.WithoutMasks(spec.Targets)), new(Result).read(spec, predictions), "")
+	p.addAnswers(target.Tables(target.WithoutMasks(spec.Targets)), answersOf(spec, predictions), "")
 	return p, nil
 }
 

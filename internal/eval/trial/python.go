@@ -7,9 +7,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os/exec"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -24,8 +26,9 @@ var predictScript string
 // greeting parts the script's replies from whatever Python, or a wrapper of it, has printed before.
 const greeting = "predict.py is ready\n"
 
-// errKilled is no sign that Python cannot run the model, as its other errors are.
-var errKilled = errors.New("its trial in Python was killed, perhaps for want of memory")
+// errNoPython means that the program never began the script, or has no onnxruntime. Any later end is a trial that broke off, whatever its exit status:
+// each system shows a crash in its own way.
+var errNoPython = errors.New("no Python with onnxruntime")
 
 // A python is a run of predict.py, which has loaded a model. It answers one call at a time.
 type python struct {
@@ -34,6 +37,9 @@ type python struct {
 	to    *bufio.Writer
 	from  *bufio.Reader
 	pipes [2]io.Closer
+	said  strings.Builder // on its standard error; it may be read once the run has ended
+
+	keepsDenormals bool
 }
 
 // startPython returns once the model is loaded. The caller must end the result.
@@ -53,29 +59,39 @@ func startPython(ctx context.Context, program string, m *model.Model) (*python, 
 		return nil, err
 	}
 	p := &python{m: m, cmd: exec.CommandContext(ctx, program, "-c", predictScript, string(terms))}
+	p.cmd.Stderr, p.cmd.WaitDelay = &p.said, time.Second
 	to, errTo := p.cmd.StdinPipe()
 	from, errFrom := p.cmd.StdoutPipe()
 	if err := errors.Join(errTo, errFrom); err != nil {
 		return nil, err
 	}
 	if err := p.cmd.Start(); err != nil {
-		return nil, err
+		return nil, errNoPython
 	}
 	p.to, p.from, p.pipes = bufio.NewWriter(to), bufio.NewReader(from), [2]io.Closer{to, from}
 	for line := ""; err == nil && !strings.HasSuffix(line, greeting); {
 		line, err = p.from.ReadString('\n')
 	}
+	hasRuntime := false
 	if err == nil {
-		_, _ = p.to.Write(m.Runnable()) // the flush has its error
-		_, err = p.await()
+		hasRuntime, err = p.await()
+		if err != nil {
+			return nil, p.end(err)
+		}
 	}
+	if !hasRuntime {
+		_ = p.end(nil)
+		return nil, errNoPython
+	}
+	_, _ = p.to.Write(m.Runnable()) // the flush has its error
+	p.keepsDenormals, err = p.await()
 	if err != nil {
 		return nil, p.end(err)
 	}
 	return p, nil
 }
 
-// end takes the run's error, if any, and returns that or [errKilled]. After an error the script is left to end by itself, which shows how it did.
+// end takes the run's error, if any, and adds what Python said last. After an error the script is left to end by itself, which shows how it did.
 func (p *python) end(err error) error {
 	if err == nil {
 		_ = p.cmd.Process.Kill()
@@ -84,14 +100,17 @@ func (p *python) end(err error) error {
 		_ = pipe.Close()
 	}
 	_ = p.cmd.Wait()
-	const signalled, inShell, signals = -1, 128, 64 // a shell that wraps Python adds the signal to inShell
-	if code := p.cmd.ProcessState.ExitCode(); err != nil && (code == signalled || (code > inShell && code <= inShell+signals)) {
-		return errKilled
+	if err == nil {
+		return nil
 	}
-	return err
+	said := strings.TrimSpace(p.said.String())
+	if said == "" {
+		said = err.Error()
+	}
+	return fmt.Errorf("its trial in %s broke off (%v): %.500s", p.cmd.Path, p.cmd.ProcessState, said[strings.LastIndex(said, "\n")+1:])
 }
 
-// await sends what was written, and reports whether it succeeded.
+// await sends what was written, and reports whether the answer is yes.
 func (p *python) await() (ok bool, _ error) {
 	if err := p.to.Flush(); err != nil {
 		return false, err

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -60,10 +62,24 @@ targets = [{ label = "stay", min = 0, max = 1000 }, { label = "lesion", mask = {
 			b.Output(b.Op("Concat", []string{b.Op("Neg", []string{scan}), scan}, onnx.Int("axis", 1)), maskType, 2, 2, 2)
 		}
 		m, want, got := must(prepare.Convert(spec, b.Model().Bytes())), new(outcome), new(outcome)
-		must(new(Result).tryMasks(t.Context(), here, spec, m.Original, set, want))
-		_, err := new(Result).tryMasks(t.Context(), Machine{}, spec, m.Original, set, got)
+		must(0, new(Result).tryMasks(t.Context(), here, spec, m.Original, set, want))
+		err := new(Result).tryMasks(t.Context(), Machine{}, spec, m.Original, set, got)
 		if err != nil || !reflect.DeepEqual(got, want) || want.predictions[1].Risk != 263 || want.masks[0][0] == want.masks[1][0] {
 			t.Errorf("with a mask of %v, got %v and %v, want %v", maskType, got, err, want)
+		}
+	}
+}
+
+// K6. ONNX Runtime's setting does nothing on other processors than x86, which this Python imitates.
+func TestAPythonThatKeepsDenormalsSaysThatTheyWereNotChecked(t *testing.T) {
+	t.Setenv(PythonVariable, filepath.Join(must(ort.ModuleRoot()), ".cache/venv/bin/python"))
+	folder := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(folder, "sitecustomize.py"), []byte("import onnxruntime\nonnxruntime.SessionOptions.add_session_config_entry = lambda *_: None\n"), 0o600))
+	for path, keeps := range map[string]bool{folder: true, "": runtime.GOARCH != "amd64"} {
+		t.Setenv("PYTHONPATH", path)
+		r := must(Machine{}.Run(t.Context(), relyingOn(throughDenormals), Options{Sample: withFeatures(0.05, 0.75)}))
+		if strings.Contains(fmt.Sprint(r.Warnings), "Nothing has checked") != keeps || strings.Contains(fmt.Sprint(r.FarOff), "run it otherwise") == keeps {
+			t.Errorf("keeping them %v: got %v and %q", keeps, r.FarOff, r.Warnings)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func beforeBins(m *prepare.Model, set *records.Set, run func(*records.Set) ([]mo
 	if err != nil {
 		return answers{}, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
-	return new(Result).read(m.Spec, predictions), nil
+	return answersOf(m.Spec, predictions), nil
 }
 
 func integerAnswers(m *prepare.Model, features []int32) (a answers) {

@@ -85,7 +85,7 @@ func defaultTerms(bins uint32, features ...string) *wire.ChallengeSpec {
 func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []int, integers []int32, own answers) *metrics.Metrics {
 	layout := must(form.LayoutWith(spec, bins))
 	if proved := must(prepare.InBins(spec, file, bins)).Proved; proved != nil {
-		own = answers{make([]int, len(labels)), make([]float32, len(labels))}
+		own = answers{classes: make([]int, len(labels)), risks: make([]float32, len(labels))}
 		predict := proved.Predictor(integers)
 		for i := range labels {
 			own.classes[i], own.risks[i] = predict(i)
@@ -131,7 +131,7 @@ func runStudy(t *testing.T, arguments string, ways ...way) {
 		integers := must(challenge.Integers(terms, test))
 		for _, m := range table.Models {
 			file := must(os.ReadFile(m.Path))
-			own := new(Result).read(terms, must(here.predict(t.Context(), must(prepare.Convert(terms, file)).Original, test)))
+			own := answersOf(terms, must(here.predict(t.Context(), must(prepare.Convert(terms, file)).Original, test)))
 			cases++
 			for i, w := range ways {
 				spec := defaultTerms(w.bins, features...)

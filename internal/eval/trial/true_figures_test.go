@@ -105,7 +105,7 @@ func TestAModelThatAnswersNoRecordIsStoppedWithOrWithoutASample(t *testing.T) {
 	zero := b.Op("Sub", []string{x, x})
 	b.Output(b.Op("Div", []string{zero, zero}), onnx.DataType_FLOAT, 1)
 	for _, sample := range []*records.Set{patients(spec, rand.New(rand.NewPCG(1, 2))), nil} {
-		if r, _ := try(t, spec, b.Model().Bytes(), sample, nil); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "error or NaN on all") {
+		if r, _ := try(t, spec, b.Model().Bytes(), sample, nil); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "gave an error or NaN on") {
 			t.Errorf("got %v", r.FarOff)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Each target follows one feature, and both follow a third, so a small sample cannot tell their outputs apart.
+// Each target follows one feature, and both follow a third. No sample settles their order.
 func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
 	label := func(name string) challenge.Target { return challenge.Target{Label: name, Classes: []string{"0", "1"}} }
 	for _, second := range []challenge.Target{label("b"), {Label: "b", Event: "died", Grid: []float32{0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 0.7, 1, 1.5, 2, 3, 5, 10}}, {Label: "b", Grid: []float32{0, 0.25, 0.5, 0.75, 1}}} {
@@ -49,17 +49,16 @@ func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
 			output, given string
 			want          string
 		}{
-			"swapped, on a few records":   {true, sampleOf(30), "", "", unknown},
-			"swapped, with no labels":     {true, unlabelled, "", "", unknown},
-			"swapped, with no sample":     {true, nil, "", "", unknown},
-			"swapped, and named so":       {true, unlabelled, "b,a", "", other},
-			"named against what is said":  {true, unlabelled, "b,a", "a,b", other},
-			"swapped, and said to be":     {true, unlabelled, "", "b,a", other},
-			"swapped, and said not to be": {true, sampleOf(2000), "", "a,b", "wrong order"},
-			"said, and shown":             {false, sampleOf(2000), "", "a,b", sent},
-			"shown by the sample":         {false, sampleOf(2000), "", "", sent},
-			"named":                       {false, unlabelled, "a,b", "", sent},
-			"said":                        {false, unlabelled, "", "a,b", sent},
+			"swapped, on a few records":  {true, sampleOf(30), "", "", unknown},
+			"swapped, with no labels":    {true, unlabelled, "", "", unknown},
+			"swapped, with no sample":    {true, nil, "", "", unknown},
+			"swapped, and named so":      {true, unlabelled, "b,a", "", other},
+			"named against what is said": {true, unlabelled, "b,a", "a,b", other},
+			"swapped, and said to be":    {true, unlabelled, "", "b,a", other},
+			"said, with labels":          {false, sampleOf(2000), "", "a,b", sent},
+			"right, and not said":        {false, sampleOf(2000), "", "", unknown},
+			"named":                      {false, unlabelled, "a,b", "", sent},
+			"said":                       {false, unlabelled, "", "a,b", sent},
 		} {
 			b, weights := onnx.NewBuilder(), []float32{1, 0, 0, 1, 1, 1}
 			if c.swapped {
@@ -73,19 +72,5 @@ func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
 				t.Errorf("%+v, %s: got %v", second, name, r.FarOff)
 			}
 		}
-	}
-}
-
-// The second label is hard to predict, and its model predicts the first one better. The first one's model is useless.
-func TestAUselessOutputLetsNoSwapPassForTheRightOrder(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var first, second, useless, good []float64
-	for range 20_000 {
-		x := random.NormFloat64()
-		first, second = append(first, one(x+random.NormFloat64() > 0)), append(second, one(x+4*random.NormFloat64() > 0))
-		useless, good = append(useless, random.Float64()), append(good, x)
-	}
-	if showsOrder([]column{{0, standardRanks(first), standardRanks(good)}, {1, standardRanks(second), standardRanks(useless)}}) {
-		t.Error("the swap is taken for the right order")
 	}
 }

@@ -131,7 +131,7 @@ func TestAModelCrossesABreakingLineAboutOnce(t *testing.T) {
 		m := paddedWithNoise(unprovable(t, k.linear(i)), size)
 		l := c.brokenLine(float64(size>>20), size*3/10, 3*time.Second)
 		team := c.teamBehind(l)
-		saved := lt.Must(team.Submit(c.ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}}))
+		saved := lt.Must(team.Submit(c.ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}, Force: true}))
 		l.judge(t, "the package's model", &l.up, size)
 		lt.Must(team.Wait(c.ctx, saved.ID))
 	}
@@ -146,7 +146,7 @@ func TestAModelCrossesABreakingLineAboutOnce(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}()
-	if _, err := c.teamBehind(l).Submit(ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}}); err == nil {
+	if _, err := c.teamBehind(l).Submit(ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}, Force: true}); err == nil {
 		t.Fatal("it was saved before the break")
 	}
 	if out, code := c.run("submit", c.write("large.onnx", m.file), "--force", "--challenge", "sepsis", "--key", c.Teams[0].KeyFile, "--trust", l.trustFile); code != 0 {
@@ -161,7 +161,7 @@ func TestAModelThatShrinksCrossesANarrowLineCompressed(t *testing.T) {
 	c := start(t, setup{tasks: []*task{k}})
 	m, l := padded(unprovable(t, k.linear(1)), 12<<20), c.brokenLine(2, math.MaxInt, 0)
 	team := c.teamBehind(l)
-	saved := lt.Must(team.Submit(c.ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}}))
+	saved := lt.Must(team.Submit(c.ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}, Force: true}))
 	if sent := int(l.up.Load()); sent > len(m.file)/4 {
 		t.Errorf("%d bytes were sent of %d", sent, len(m.file))
 	}

@@ -325,7 +325,7 @@ func scoreEveryKind(t *testing.T, study bool) {
 		c.checkTables(kind.name, id, s)
 		path := c.write(kind.name+".onnx", file)
 		c.expect("ok inference", "verify", c.write(kind.name+".receipt", r.Data), "--model", path)
-		c.expect("integer model gives the same", "model", "check", path, "--challenge", kind.name, "--sample", filepath.Join(c.Hospitals[0].Folder, kind.name+".csv"))
+		c.expect("integer model gives the same", "model", "check", path, "--challenge", kind.name, "--outputs", strings.Join(kind.labels, ","), "--sample", filepath.Join(c.Hospitals[0].Folder, kind.name+".csv"))
 
 		// Behind an operator that no proof covers, the model runs as it is.
 		unproved := modelFor(kind.labels, 0)

@@ -34,31 +34,6 @@ func (m *Model) CheckRisks(predictions []float32) error {
 	return nil
 }
 
-// mostBeyond is the share of a sample that may lie beyond the predictions to which bins are fitted, besides what chance puts there.
-const mostBeyond = 0.25
-
-// CheckSpread refuses given predictions that are not like the model's on a sample, since many records would share an outermost bin.
-func (m *Model) CheckSpread(given, onSample []float32) error {
-	tables := slices.DeleteFunc(target.Tables(m.Spec.Targets), func(t target.Table) bool { return !t.HasBins() })
-	for t := 0; t < len(tables) && len(given) >= len(tables); t++ {
-		least, most, beyond := given[t], given[t], 0.0
-		for i := t; i < len(given); i += len(tables) {
-			least, most = min(least, given[i]), max(most, given[i])
-		}
-		rounding := (most-least)/100 + max(-least, most)/1000 + 1e-6
-		for i := t; i < len(onSample); i += len(tables) {
-			if onSample[i] < least-rounding || onSample[i] > most+rounding {
-				beyond += float64(len(tables)) / float64(len(onSample))
-			}
-		}
-		if byChance := 10 * float64(len(tables)) * (1/float64(len(given)) + 1/float64(len(onSample))); beyond > mostBeyond+byChance {
-			return fmt.Errorf("for %.0f%% of the sample, its output for %s is beyond all the risks that were given, so their bins would not fit it. "+
-				"Give the file's own outputs, all of one record's and then the next's, or give none", 100*beyond, tables[t].Name())
-		}
-	}
-	return nil
-}
-
 // Unheld returns the integer model's output in each table, one record after another, before any is held between 0 and 1.
 func (m *Model) Unheld(features []int32) (outputs []float32) {
 	scores := m.Integer.Scores(features)

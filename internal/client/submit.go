@@ -160,12 +160,15 @@ func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submis
 	if earlier, err := c.withSameBoardBins(ctx, team, spec, submission); earlier != nil || err != nil {
 		return earlier, err
 	}
-	subject := ledger.SubjectOfSubmission(spec, id)
+	subject := ledger.SubjectOfSubmission(id)
 	life, u := lifetime{client: c}, c.newUpload(ctx, team, model, submission.Model)
 	place, err := c.nextPlace(ctx, team, subject, lookUpFact) // an old number is only refused
 	days := []uint32{submission.Day}                          // for which it has been signed
 	for failures := 0; err == nil; failures++ {
 		submission.ExpiresMs, submission.Sequence = life.expiry()+int64(len(model)/slowestBytesPerMs), place.sequence
+		if form.HasFinal(spec) {
+			submission.Follows, submission.SignedUs = state.EntrantOf(place.team, spec.Name).GetLatest(), time.Now().UnixMicro()
+		}
 		status, verdict := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model}, u)
 		refusal, _ := verdict.(*wire.Refusal)
 		if refusal == nil || isFlaw(refusal) {

@@ -5155,10 +5155,13 @@ type Submission struct {
 	// day, so nobody can spend a team's quota tomorrow on what was refused today.
 	Day uint32 `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
 	// The file's size, so that a hospital can fetch many small models at once. It may be left out.
-	ModelBytes    uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // as in an Entry
-	Sequence      uint64 `protobuf:"varint,3000,opt,name=sequence,proto3" json:"sequence,omitempty"`                 // likewise
-	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"`                            // needed if the challenge has bins; empty to waive them
+	ModelBytes uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
+	ExpiresMs  int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // as in an Entry
+	Sequence   uint64 `protobuf:"varint,3000,opt,name=sequence,proto3" json:"sequence,omitempty"`                 // likewise
+	// Where the team's latest goes to a final: that tally as the team last saw it, and its own clock at the signing, in microseconds.
+	Follows       uint64 `protobuf:"varint,4000,opt,name=follows,proto3" json:"follows,omitempty"`
+	SignedUs      int64  `protobuf:"varint,4001,opt,name=signed_us,json=signedUs,proto3" json:"signed_us,omitempty"`
+	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // needed if the challenge has bins; empty to waive them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5238,6 +5241,20 @@ func (x *Submission) GetExpiresMs() int64 {
 func (x *Submission) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Submission) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *Submission) GetSignedUs() int64 {
+	if x != nil {
+		return x.SignedUs
 	}
 	return 0
 }
@@ -6387,7 +6404,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
 	"\x04Open\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xee\x01\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xa7\x02\n" +
 	"\n" +
 	"Submission\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
@@ -6398,7 +6415,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"modelBytes\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12\x1b\n" +
-	"\bsequence\x18\xb8\x17 \x01(\x04R\bsequence\x12'\n" +
+	"\bsequence\x18\xb8\x17 \x01(\x04R\bsequence\x12\x19\n" +
+	"\afollows\x18\xa0\x1f \x01(\x04R\afollows\x12\x1c\n" +
+	"\tsigned_us\x18\xa1\x1f \x01(\x03R\bsignedUs\x12'\n" +
 	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\xca\x01\n" +
 	"\x04Bins\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +

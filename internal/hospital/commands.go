@@ -43,6 +43,9 @@ func Pages(ctx context.Context, cfg *Config) ([]*Page, error) { return enrolment
 // Assess is [enrolment.Assess].
 func Assess(ctx context.Context, cfg *Config) ([]*Exposure, error) { return enrolment.Assess(ctx, cfg) }
 
+// Exclusion is [enrolment.Exclusion].
+func Exclusion(duty *wire.Duty) string { return enrolment.Exclusion(duty) }
+
 // Withdraw is [enrolment.Withdraw].
 func Withdraw(ctx context.Context, cfg *Config, ids []string) ([]Withdrawal, error) {
 	return enrolment.Withdraw(ctx, cfg, ids)

@@ -43,7 +43,7 @@ func TestNoFinalistIsGivenToAHospitalWhoseTestSetCanStillChange(t *testing.T) {
 // laterFinalWithoutTheLargest runs two finals on the records of 40 hospitals and of one with 75%, which reports only on the first.
 func laterFinalWithoutTheLargest(t *testing.T, admittedInTime bool) {
 	t.Helper()
-	c, records := lt.New(4), append(equalSets(40, 100), 12_000)
+	c, records := lt.New(4), append(equalSets(40, 100), 11_700)
 	launch := func(name, sameAs string, closesInMs int64) *wire.ChallengeSpec {
 		spec := c.Spec(name)
 		spec.SameRecordsAs, spec.ClosesMs, spec.FinalPatienceMs = sameAs, c.At.TimeMs+closesInMs, spec.StallMs
@@ -179,7 +179,7 @@ func TestNoHospitalChoosesItsTestSetOnceItHasTheFinalists(t *testing.T) {
 	pending := c.Save("ada", "sepsis", "1")
 	c.BlockAt(spec.ClosesMs, 0)
 	fetched := c.View().MayFetchModel(c.Tally(lt.Must(c.View().Final("sepsis")).Tallies[0]), "h9") == nil
-	c.Block(c.Enrol("h9", "sepsis", 1000, 0))
+	c.Block(c.Enrol("h9", "sepsis", 900, 0))
 	if fetched && slices.Contains(ledger.DutyOn(lt.Must(c.View().Hospital("h9")), "sepsis/test").GetOwed(), pending) {
 		t.Fatal("a hospital fetched a model, and then chose over half of the records on which that is scored")
 	}
@@ -187,7 +187,7 @@ func TestNoHospitalChoosesItsTestSetOnceItHasTheFinalists(t *testing.T) {
 	// A score that cannot come without new hospitals still gets them.
 	countReports(c, seatsUpTo(1, 5), pending)
 	runFor(c, 70_000)
-	c.Accept(c.Enrol("h9", "sepsis", 1000, 0))
+	c.Accept(c.Enrol("h9", "sepsis", 900, 0))
 	countReports(c, seatsUpTo(5, 10), pending)
 	if c.Tally(pending).Seal == nil {
 		t.Errorf("five latecomers have reported: %s", whyItWaits(c, pending))

@@ -286,7 +286,7 @@ func TestStoppedJobsMakeNoHospitalAbsent(t *testing.T) {
 }
 
 func TestNoRoundIsMostlyOneHospitals(t *testing.T) {
-	for hospitals, words := range map[uint32]string{5: "h0 holds over 75% of the training records", 6: ""} {
+	for hospitals, words := range map[uint32]string{5: "h0 holds over 75% of the records", 6: ""} {
 		c := lt.New(4)
 		c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
 		for seat := range hospitals {

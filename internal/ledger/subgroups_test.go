@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -104,17 +104,22 @@ func TestAScoreWaitsUntilASubgroupCanBeHidden(t *testing.T) {
 	}
 	seatWard(c, spec, 5, ward{400, 100})
 	countReports(c, seatsUpTo(0, 6), waiting.Number)
-	if cohort := c.Tally(waiting.Number).GetSeal().GetCohort(); len(cohort) != 6 {
-		t.Errorf("with a second children's hospital, it is sealed over %v", cohort)
+	if c.Tally(waiting.Number).Seal != nil {
+		t.Fatal("a second children's hospital can read the first one's result")
+	}
+	seatWard(c, spec, 6, ward{300, 200})
+	countReports(c, seatsUpTo(0, 7), waiting.Number)
+	if cohort := c.Tally(waiting.Number).GetSeal().GetCohort(); len(cohort) != 7 {
+		t.Errorf("with a third children's hospital, it is sealed over %v", cohort)
 	}
 }
 
-// Four hospitals have many children. The smallest hospitals would do to hide one of those, but for their lack of children.
+// Six hospitals have many children. The smallest hospitals would do to hide one of those, but for their lack of children.
 func TestNoDifferenceOfScoresIsOneHospitalsSubgroup(t *testing.T) {
 	c := lt.New(4)
-	launchWards(c, byAge(c.Spec("sepsis")), append(wards(4, ward{300, 300}), wards(8, ward{5, 200})...))
+	launchWards(c, byAge(c.Spec("sepsis")), append(wards(6, ward{300, 300}), wards(6, ward{5, 200})...))
 	all, without := scoreWith(c, "sepsis", seatsUpTo(0, 12)).Seal.Cohort, scoreWith(c, "sepsis", seatsUpTo(1, 12)).GetSeal().GetCohort()
-	if len(all) != 12 || len(without) != 7 || without[2] < 4 || without[1] >= 4 {
+	if len(all) != 12 || len(without) != 7 || without[3] < 6 || without[2] >= 6 {
 		t.Errorf("the cohorts are %v and %v", all, without)
 	}
 }
@@ -257,16 +262,16 @@ func TestALaterChallengeThatCannotHideASubgroupSaysSo(t *testing.T) {
 	}
 }
 
-// For the first challenge h0 needs h1 to h4 beside it, and for the later one h9. Each alone leaves a split, and both together none.
+// For the first challenge h0 needs h1 to h4 beside it, and for the later one h8 and h9. Each alone leaves a split, and both together none.
 func TestALaterChallengesSubgroupsLeaveTheFirstOneASplit(t *testing.T) {
 	c := lt.New(4)
-	launchWards(c, byAge(c.Spec("sepsis")), slices.Concat(wards(1, ward{900, 100}), wards(4, ward{110, 890}), wards(5, ward{5, 995})))
+	launchWards(c, byAge(c.Spec("sepsis")), slices.Concat(wards(1, ward{900, 100}), wards(4, ward{140, 860}), wards(5, ward{5, 995})))
 	if cohort := scoreWith(c, "sepsis", seatsUpTo(0, 10)).GetSeal().GetCohort(); len(cohort) != 10 {
 		t.Fatalf("the first score is sealed over %v", cohort)
 	}
 	later := byAge(c.Spec("stroke"))
 	later.SameRecordsAs, later.Groupings[0].Column = "sepsis", "age at onset"
-	launchWards(c, later, slices.Concat(wards(1, ward{400, 600}), wards(8, ward{5, 995}), wards(1, ward{400, 600})))
+	launchWards(c, later, slices.Concat(wards(1, ward{400, 600}), wards(7, ward{5, 995}), wards(2, ward{400, 600})))
 	if waiting := scoreWith(c, "sepsis", seatsUpTo(0, 9)); waiting.Seal == nil {
 		t.Errorf("one absence stalls the first challenge: %s", whyItWaits(c, waiting.Number))
 	}
@@ -279,12 +284,12 @@ func TestWhatALaterChallengeWillCoverIsKnownBeforeItOpens(t *testing.T) {
 		leftOut int
 		waits   bool
 	}{
-		"no split suits both": {slices.Concat(wards(1, ward{400, 600}), wards(8, ward{5, 995}), wards(1, ward{400, 600})), 10, true},
+		"no split suits both": {slices.Concat(wards(1, ward{400, 600}), wards(7, ward{5, 995}), wards(2, ward{400, 600})), 10, true},
 		"even subgroups":      {wards(10, ward{500, 500}), 0, false},
 		"one stays away":      {wards(9, ward{500, 500}), 4, false},
 	} {
 		c := lt.New(4)
-		launchWards(c, byAge(c.Spec("sepsis")), slices.Concat(wards(1, ward{900, 100}), wards(4, ward{110, 890}), wards(5, ward{5, 995})))
+		launchWards(c, byAge(c.Spec("sepsis")), slices.Concat(wards(1, ward{900, 100}), wards(4, ward{140, 860}), wards(5, ward{5, 995})))
 		later := byAge(c.Spec("stroke"))
 		later.SameRecordsAs = "sepsis"
 		c.Pass(lt.ChallengeMotion(later))

@@ -1,6 +1,6 @@
 # K11: scores give much away at the default budget
 
-**Status:** no bug found. It is a limit of the default budget, which [the page that each operator accepts](../2027-01-10-one-page-to-accept.md) states. Its marked test is gone.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. [The page that each operator accepts](../2027-01-10-one-page-to-accept.md) states it.
 
 **Found by:** a review of the known limits.
 

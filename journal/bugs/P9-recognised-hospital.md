@@ -1,6 +1,6 @@
 # P9: a model that recognises a hospital's records reads its overall result
 
-**Status:** no bug found. It is a limit that no scheme lifts, and every operator now [accepts it](../2027-01-10-one-page-to-accept.md) before enrolling. The refusal that is described below gave false comfort, and is gone with its tests.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. Every operator now [accepts it](../2027-01-10-one-page-to-accept.md) before enrolling. The refusal that is described below gave false comfort, and is gone with its tests.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 

@@ -1186,7 +1186,7 @@ def unproved_scores_come_last(h):
         yield all(kind in ([{True}], [{False}], [{True}, {False}]) for kind in kinds.values()), f"the tables of {board['challenge']} are proved thus: {list(kinds.values())}"
 
 
-@promise("319", "No hospital holds over 75% of the records, or of a subgroup's, in any set whose sum follows from the scores.")
+@promise("319", "No hospital holds over 75% of the records, or of a subgroup's, in any set whose sum follows from the scores, less any one other hospital.")
 def no_hospital_dominates(h):
     panels = collections.defaultdict(list)
     for score in h.scores.values():
@@ -1199,7 +1199,7 @@ def no_hospital_dominates(h):
         sets = sets[np.abs(sets @ np.linalg.pinv(kinds) @ kinds - sets).max(1) < 1e-6][:, kind_of.ravel()]
         for sites in [[0, 1]] + [[0], [1]] * h.challenges[challenge]["subgroups"]:
             held = sets * [np.isin(t["site"], sites).sum() for t in tables.values()]
-            shares = held.max(1) / held.sum(1)
+            shares = held.max(1) / np.maximum(held.sum(1) - np.sort(held, axis=1)[:, -2], 1)
             yield shares.max() <= 0.75, f"one of {[n for n, i in zip(tables, sets[shares.argmax()]) if i]} holds {shares.max():.0%} of their records at the sites {sites} in {challenge}"
 
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func (a *app) hospital() *cobra.Command {
@@ -170,11 +171,32 @@ func (a *app) doctorHospital() *cobra.Command {
 		if cfg.RunModelsWithoutASandbox {
 			confinement = confinement.Optional("the settings let models run without one")
 		}
-		return a.PrintFindings([]doctor.Finding{
+		return a.PrintFindings(append([]doctor.Finding{
 			doctor.Runtime(), confinement, doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.HospitalDisk),
 			doctor.Clock(replies, nil).Optional(cli.OnlyMembersKeepTime), doctor.Reachability(replies), doctor.Recovery(replies),
 			doctor.Line(cmd.Context(), replies, cfg.Routes, nil, doctor.HospitalLine),
-		})
+		}, a.exclusions(cmd, cfg, replies)...))
 	})
 	return cmd
+}
+
+// exclusions finds the sets that the ledger keeps out of all further sums. It finds none for a hospital that is not admitted, or without members.
+func (a *app) exclusions(cmd *cobra.Command, cfg *hospital.Config, replies []*doctor.Reply) (found []doctor.Finding) {
+	if doctor.Reachability(replies).Verdict == doctor.Fail {
+		return nil
+	}
+	_ = a.connectAs(cfg, cmd, &cli.Remote{Timeout: 5 * time.Second}, func(ctx context.Context, c *cli.Connection) error {
+		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: cfg.Name}})
+		if err != nil {
+			return err
+		}
+		record, err := view.Hospital(cfg.Name)
+		for _, duty := range record.GetDuties() {
+			if why := hospital.Exclusion(duty); why != "" {
+				found = append(found, doctor.Finding{Check: "exposure", Verdict: doctor.Warn, Detail: duty.Panel + ": " + why})
+			}
+		}
+		return err
+	})
+	return found
 }

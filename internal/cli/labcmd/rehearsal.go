@@ -51,6 +51,9 @@ func writeRefusals(w io.Writer, r *local.Refusals) {
 		fmt.Fprintln(w, "Their operators would also be told:")
 	}
 	writeByHospital(w, r.Advice)
+	for _, panel := range slices.Sorted(maps.Keys(r.TooLarge)) {
+		cli.Wrap(w, "", "WARNING: in "+panel+", "+r.TooLarge[panel]+".")
+	}
 }
 
 // writeByHospital gives each text once, under all the hospitals that have it.

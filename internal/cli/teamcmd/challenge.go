@@ -36,6 +36,8 @@ type challengeInfo struct {
 	// Suspended says why an open challenge can give no score for now. Revoked names those of its hospitals that report no more.
 	Suspended string   `json:"suspended,omitempty"`
 	Revoked   []string `json:"revoked,omitempty"`
+	// Excluded names those that are in no further sum, since sums under earlier rules exposed them or a hospital that they cover.
+	Excluded []string `json:"excluded,omitempty"`
 	// Amended has the time of each amendment, and Approvers the hospitals without whose approval no team joins.
 	Amended   []time.Time `json:"amended"`
 	Approvers []string    `json:"approvers"`
@@ -99,7 +101,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	}
 	info.Open, info.Suspended, info.Revoked = info.Phase == ledger.Open && !suspension.Refuses, suspension.Why, ledger.RevokedHospitals(panel)
 	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
-	info.whyTooLarge = ledger.DescribeTooLarge(admitted.Spec, panel)
+	info.whyTooLarge, info.Excluded = ledger.DescribeTooLarge(admitted.Spec, panel), ledger.ExcludedHospitals(panel)
 	if len(panel.Seats) >= int(info.MinHospitals) && !info.Unbalanced {
 		info.whyLeftOut, info.wouldWait, err = foresee(ctx, c, admitted, form.TestPanel(name))
 		if err != nil {
@@ -195,13 +197,16 @@ func (c *challengeInfo) write(w io.Writer) {
 	if len(c.Revoked) > 0 {
 		fmt.Fprintf(w, "\trevoked, and in no further score: %s\n", cli.Few(c.Revoked))
 	}
+	if len(c.Excluded) > 0 {
+		fmt.Fprintf(w, "\tin no further score, which could be subtracted from those under earlier rules: %s\n", cli.Few(c.Excluded))
+	}
 	if len(c.TooLarge) > 0 {
 		fmt.Fprintf(w, "\t%s\n", c.whyTooLarge)
 	}
 	if c.whyLeftOut != "" {
 		fmt.Fprintf(w, "\t%s\n", c.whyLeftOut)
 	}
-	if form.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)) {
+	if form.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)-len(c.Excluded)) {
 		fmt.Fprintf(w, "\twith fewer than %d, every score needs every hospital, and waits while one is away\n", 2*c.MinHospitals)
 	}
 	if len(c.Approvers) > 0 {
@@ -364,7 +369,7 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 			return fmt.Errorf("%s. Opening cannot be undone, so wait for more hospitals or choose other subgroups, or add --early", info.whyLeftOut)
 		}
 		if len(info.TooLarge) > 0 && !*early {
-			return fmt.Errorf("%s. Opening cannot be undone, so ask for fewer records there or wait for more hospitals, or add --early", info.whyTooLarge)
+			return fmt.Errorf("%s. Opening cannot be undone, so first enrol more hospitals, or ask for fewer records there, or add --early", info.whyTooLarge)
 		}
 		if final, err := c.Final(ctx, args[0]); err == nil {
 			a.warnOfFinal(info.spec, final.Panel)

@@ -137,6 +137,9 @@ func (c *checkedChallenge) write(w io.Writer) {
 	fmt.Fprintf(w, "%s can be admitted as it is.\n\n", c.Name)
 	cli.Wrap(w, "", c.Proof.Words)
 	fmt.Fprintln(w)
+	cli.Wrap(w, "", fmt.Sprintf("Whether it can have scores depends on its hospitals, which this does not know. It takes %d. Those other than the two largest must together have "+
+		`a third as many records as the largest, in each subgroup too, or the second could read the first's result. "tallyboard up --check" tries that on their files.`, c.spec.MinHospitals))
+	fmt.Fprintln(w)
 	if c.Noise.Off {
 		cli.Wrap(w, "", challenge.Caution(c.spec, 0, 0))
 		return

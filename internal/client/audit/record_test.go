@@ -71,7 +71,7 @@ func TestRecord(t *testing.T) {
 		{"four hospitals", "tally/21", sealed(0, 1, 2, 3), "cohorts,subtraction"},
 		{"a hospital twice", "tally/21", sealed(0, 1, 2, 3, 4, 4), "cohorts"},
 		{"a seat that is empty", "tally/21", sealed(0, 1, 2, 3, 4, 10), "cohorts"},
-		{"all but one hospital", "tally/21", sealed(0, 1, 2, 3, 4, 5, 6, 7, 8), "subtraction"},
+		{"all but one hospital", "tally/21", sealed(0, 1, 2, 3, 4, 5, 6, 7, 8), "subtraction,shares"},
 		{"a row changes", "row/sepsis/0", changed(ledgertest.Must(state.RowOf(c.Tally(1))), func(r *wire.Row) { r.Team = "bob" }), "seals,boards"},
 		{"a board loses a row", "board/sepsis", changed(board, func(b *wire.Board) { b.Rows-- }), "boards"},
 		{"a board has a false chain", "board/sepsis", changed(board, func(b *wire.Board) { b.Chain[0]++ }), "boards"},

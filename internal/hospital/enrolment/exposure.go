@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -26,7 +27,7 @@ type Exposure struct {
 	Epsilon float64 `json:"epsilon"`
 	// FromSample is how well the set's features can be told from the public sample's, or nil if there is none to compare with.
 	FromSample *records.Difference `json:"from_sample"`
-	// HiddenBy is how many records the smallest hospitals that could make a cohort with this one have enrolled.
+	// HiddenBy is the fewest records that can hide this set from any one other hospital, among those that have enrolled so far.
 	HiddenBy uint64 `json:"hidden_by_records"`
 	// Notes say all of that in sentences, and Warnings are those that should make the operator think again.
 	Notes    []string `json:"notes"`
@@ -73,6 +74,10 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 		e.refusal = compared.checkAlike()
 	}
 	e.describeLookAlikes(st, all)
+	if why := Exclusion(st.duty); why != "" {
+		e.say(true, "%s", why)
+		return e, nil
+	}
 	if !st.IsScored() { // each job has hospitals of its own
 		return e, nil
 	}
@@ -84,7 +89,7 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 	if err != nil {
 		return nil, err
 	}
-	e.describeCohort(r.site.Name, uint64(st.set.Records.Len()), panel, int(spec.MinHospitals))
+	e.describeCohort(spec, panel, seatOf(r.site.Name, st.set))
 	if st.WithoutFinal && form.HasFinal(spec) {
 		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
 	}
@@ -106,24 +111,41 @@ func (e *Exposure) describeLookAlikes(st *standing, all []*standing) {
 	}
 }
 
-// describeCohort takes the worst case, since K counts hospitals and not their records.
-func (e *Exposure) describeCohort(self string, own uint64, panel *wire.Panel, k int) {
+// seatOf returns the one that a set would take.
+func seatOf(hospital string, set *recordset.Set) *wire.Seat {
+	return &wire.Seat{Hospital: hospital, Records: uint64(set.Records.Len()), Subgroups: set.Subgroups}
+}
+
+// describeCohort takes the worst case: the smallest cohort that the rules allow, as the largest other hospital in it sees that.
+func (e *Exposure) describeCohort(spec *wire.ChallengeSpec, panel *wire.Panel, own *wire.Seat) {
 	var others []uint64
-	for _, seat := range panel.Seats {
-		if seat.Hospital != self {
+	joined := &wire.Panel{Seats: slices.Clone(panel.Seats), Cells: panel.Cells, Revoked: panel.Revoked}
+	for i, seat := range panel.Seats {
+		if seat.Hospital != own.Hospital {
 			others = append(others, seat.Records)
+		} else {
+			joined.Seats[i] = own
 		}
 	}
-	slices.Sort(others)
-	for _, records := range others[:min(len(others), k-1)] {
-		e.HiddenBy += records
+	if len(others) == len(panel.Seats) {
+		joined.Seats = append(joined.Seats, own)
 	}
+	k := int(spec.MinHospitals)
 	if len(others) < k-1 {
-		e.say(true, "a score covers at least %d other hospitals, and so far %d have enrolled, with %d records; the rest may be of any size, so ask again before the challenge opens",
-			k-1, len(others), e.HiddenBy)
+		e.say(true, "a score covers at least %d other hospitals, and so far %d have enrolled; the rest may be of any size, so ask again before the challenge opens", k-1, len(others))
 		return
 	}
-	e.say(e.HiddenBy < max(fewHiding, own/3), "in the worst cohort, this hospital's %d records are hidden among %d others, those of the %d smallest hospitals so far", own, e.HiddenBy, k-1)
+	if tooLarge, unbalanced := ledger.TooLarge(spec, joined); unbalanced || slices.Contains(tooLarge, own.Hospital) {
+		e.say(true, "with the hospitals so far, %s", ledger.DescribeTooLarge(spec, joined))
+		return
+	}
+	slices.Sort(others)
+	for _, records := range others[:k-2] {
+		e.HiddenBy += records
+	}
+	e.HiddenBy = max(e.HiddenBy, (own.Records+2)/3)
+	e.say(e.HiddenBy < fewHiding, "at worst, another hospital that subtracts its own results sees this one's %d records mixed with %d others, so that they make up %.0f%% of what it sees",
+		own.Records, e.HiddenBy, 100*float64(own.Records)/float64(own.Records+e.HiddenBy))
 }
 
 // Assess returns the exposure of each set that cfg lists, and enrols nothing.

@@ -21,6 +21,8 @@ type Foresight struct {
 	Refusals []string
 	// Advice says how any of them stand out from the sample.
 	Advice []string
+	// Seats are those that they would take, by panel, without the hospital's name.
+	Seats map[string]*wire.Seat
 }
 
 // Foresee makes every check of [Enrol] that needs no ledger, no acceptance and none of the hospital's other challenges. It is for a rehearsal, in which
@@ -31,7 +33,7 @@ func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set,
 		return nil, err
 	}
 	loader := recordset.NewLoader(identity.NewKey(), nil, runtime.GOMAXPROCS(0), os.TempDir(), new(atomic.Int64)).ForEnrolling()
-	f, problems := new(Foresight), settings.Limits{}.Allow(spec)
+	f, problems := &Foresight{Seats: map[string]*wire.Seat{}}, settings.Limits{}.Allow(spec)
 	var enrolled []*standing
 	for _, l := range listed {
 		st := &standing{Listing: l}
@@ -45,6 +47,7 @@ func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set,
 		}
 		problems = errors.Join(problems, st.mayEnrol(append(enrolled, st)), st.checkProtection(), st.set.CheckSize(0))
 		st.enrolment, enrolled = st.set.AsEnrolled(), append(enrolled, st)
+		f.Seats[l.Panel] = seatOf("", st.set)
 		compared := compare(st.set, sample)
 		problems = errors.Join(problems, compared.checkColumns(st.Limits))
 		if standsOut, advice := compared.advice(); standsOut {

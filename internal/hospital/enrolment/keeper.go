@@ -89,6 +89,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			wait.Nudge(k.memoDue)
 		}
 		before = d
+		k.sayExclusions(d.Record)
 		due = k.newlyAsked(d)
 		if due {
 			changed = time.Now()

@@ -5,7 +5,7 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 )
 
 const (
@@ -63,13 +63,14 @@ func exposed(cohorts, cells []group, k int) (leak group, decided bool) {
 	return leak, leak != nil || work < searchLimit && len(axes) == whole
 }
 
-// dominated returns the seats that hold over 75% of some combination of the cohorts.
-func (p *Panel) dominated(cohorts []group) group {
-	var records []uint64
-	for _, seat := range p.Seats {
-		records = append(records, seat.Records)
+// dominated returns the seats that hold over 75% of some combination of the cohorts, or of a subgroup in one, less any one other seat.
+func (p *Panel) dominated(cohorts []group) (seats group) {
+	for i := 0; len(cohorts) > 0 && i <= len(p.Seats[0].Subgroups); i++ {
+		m := p.measures()[i]
+		seats = append(seats, dominance.FindInRanges(cohorts, m.least, m.most)...)
 	}
-	return dominance.Find(cohorts, records)
+	slices.Sort(seats)
+	return slices.Compact(seats)
 }
 
 // matrix has a row for each cohort and a column for each cell.

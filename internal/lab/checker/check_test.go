@@ -115,6 +115,13 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.fault("h0", workload.Kill, 5, 20)
 			s.score(10, 11, 12, everyone[5:])
 		}, promises{NoSubtraction}},
+		"one hospital's only cover in a cell is another": {func(s *scene) {
+			s.panel.Seats[0].Records, s.panel.Seats[1].Records = 1000, 1000
+			s.fault("h0", workload.Kill, 5, 20)
+			s.fault("h1", workload.Kill, 5, 20)
+			s.score(10, 11, 12, everyone[5:])
+		}, promises{NoSubtraction}},
+		"one hospital's only cover in all is another": {func(s *scene) { s.panel.Seats[0].Records, s.panel.Seats[1].Records = 9000, 9000 }, promises{NoSubtraction}},
 		"a patch":                      {play: func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}) }},
 		"a patch that is not owned to": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.panel.Patched = false }, promises{NoSubtraction}},
 		"a patch four from a cell":     {func(s *scene) { s.patch(group{0, 1, 2, 3, 6, 7}) }, promises{NoSubtraction}},
@@ -130,7 +137,7 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.patch(group{0, 1, 2, 6, 7, 8})
 		}, promises{NoSubtraction}},
 		"a tight split that takes one too many": {func(s *scene) {
-			s.panel.Seats[0].Records, s.panel.Seats[6].Records = 1450, 10
+			s.panel.Seats[0].Records, s.panel.Seats[6].Records = 1150, 10
 			s.fault("h0", workload.Kill, 5, 20)
 			s.score(10, 11, 12, everyone[7:])
 		}, promises{HealthyKeepPlace}},

@@ -60,25 +60,42 @@ func (p *Panel) mayBeCell(g group) bool { return p.hides(g, 3, 4) }
 // roomy reports whether this part is one that a split prefers.
 func (p *Panel) roomy(g group) bool { return p.hides(g, 5, 7) }
 
-// hides reports whether g has K seats, of which none holds more than so many parts of the records, or can of a subgroup's.
+// hides reports whether g has K seats, of which none holds more than so many parts of the records, or can of a subgroup's,
+// once the largest of the others has taken its own out.
 func (p *Panel) hides(g group, parts, of uint64) bool {
-	layout := counts.Layout{LeastInSubgroup: uint64(p.Spec.GetMinSubgroupRecords())}
-	for subgroup := range p.Seats[0].Subgroups {
-		rangeOf := func(seat uint32) (least, most uint64) {
-			return layout.SubgroupRange(p.Seats[seat].Subgroups[subgroup], p.Seats[seat].Records)
-		}
-		var all uint64
+	for _, m := range p.measures() {
+		var all, largest, second uint64
 		for _, seat := range g {
-			least, _ := rangeOf(seat)
-			all += least
+			all, largest, second = all+m.least[seat], max(largest, m.least[seat]), max(second, min(largest, m.least[seat]))
 		}
 		for _, seat := range g {
-			if least, most := rangeOf(seat); of*most > parts*(all-least+most) {
+			observer := largest
+			if m.least[seat] == largest {
+				observer = second
+			}
+			if of*m.most[seat] > parts*(all-observer-m.least[seat]+m.most[seat]) {
 				return false
 			}
 		}
 	}
-	return len(g) >= p.k() && of*p.Seats[slices.MaxFunc(g, p.byRecords)].Records <= parts*p.records(g)
+	return len(g) >= p.k()
+}
+
+// A measure has the least and the most that each seat holds of the records, or of a subgroup.
+type measure struct{ least, most []uint64 }
+
+func (p *Panel) measures() []measure {
+	all, layout := make([]measure, 1+len(p.Seats[0].Subgroups)), counts.Layout{LeastInSubgroup: uint64(p.Spec.GetMinSubgroupRecords())}
+	for _, seat := range p.Seats {
+		for i, m := range all {
+			least, most := seat.Records, seat.Records
+			if i > 0 {
+				least, most = layout.SubgroupRange(seat.Subgroups[i-1], seat.Records)
+			}
+			all[i] = measure{append(m.least, least), append(m.most, most)}
+		}
+	}
+	return all
 }
 
 func (p *Panel) byRecords(a, b uint32) int {
@@ -180,9 +197,9 @@ func (q *inquiry) checkCohorts(p *Panel) {
 		q.broken(leaked, "the sums of %s can be combined to cover only %v", p.Name, p.names(leak))
 	} else if !decided {
 		q.broken(leaked, "the cohorts of %s are too tangled to rule out a leak", p.Name)
-	} else if patched {
+	} else {
 		for _, name := range p.names(p.dominated(cohorts)) {
-			q.broken(leaked, "the sums of %s can be combined so that %s holds over 75%% of the records", p.Name, name)
+			q.broken(leaked, "the sums of %s can be combined so that %s holds over 75%% of the records that another hospital's own leave", p.Name, name)
 		}
 	}
 }

@@ -198,7 +198,7 @@ func TestHeavyImagesStayWithinAGibibyteAndLeaveRoomForALightChallenge(t *testing
 	for h, many := range pictures.sets {
 		images, first := *heavyImages, many.Len()
 		if h > 0 {
-			images /= 10 // there is no score if one hospital holds over 75% of the records
+			images /= 8 // there is no score unless any three of the others have a third as many as the first
 		}
 		for i := first; i < images; i++ {
 			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(i%first)...), append(many.Labels, i%2), append(many.IDs, fmt.Sprint("more-", h, "-", i))

@@ -303,7 +303,7 @@ func TestAHospitalIsToldItsExposureAndKeepsToItsLimits(t *testing.T) {
 		}
 	}
 	settings(func(cfg *hospital.Config) { cfg.MaxEpsilon, cfg.Challenges[1].AllowExactCounts = 4, false })
-	says("check", 1, "by c,", "125 records are hidden among 318 others", "max_epsilon is 4", "set allow_exact_counts = true")
+	says("check", 1, "by c,", "125 records mixed with 219 others", "max_epsilon is 4", "set allow_exact_counts = true")
 	says("enrol", 1, "max_epsilon is 4", "set allow_exact_counts = true")
 	for _, name := range []string{"sepsis", "stroke"} {
 		if _, panel, err := c.Client.Challenge(c.ctx, name); len(panel.GetSeats()) != 5 {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -128,6 +129,8 @@ type Refusals struct {
 	Hospitals int                 `json:"hospitals"`
 	Reasons   map[string][]string `json:"reasons"` // by each that would refuse
 	Advice    map[string][]string `json:"advice"`
+	// TooLarge says, by panel, which hospitals its sums would leave out if all enrolled, or that it could have none.
+	TooLarge map[string]string `json:"too_large"`
 }
 
 // Refusals starts no node.
@@ -139,9 +142,10 @@ func (r *Rehearsal) Refusals(ctx context.Context) (_ *Refusals, err error) {
 			return nil, err
 		}
 	}
-	found := &Refusals{Hospitals: len(r.hospitals), Reasons: map[string][]string{}, Advice: map[string][]string{}}
+	found := &Refusals{Hospitals: len(r.hospitals), Reasons: map[string][]string{}, Advice: map[string][]string{}, TooLarge: map[string]string{}}
 	checking := progress.Begin(ctx, "checking hospitals' records", len(r.hospitals))
 	defer checking.End()
+	seats := map[string][]*wire.Seat{}
 	for i, name := range r.hospitals {
 		f, err := hospital.Foresee(ctx, r.spec, sample, hospital.Challenge{
 			Name: r.spec.Name, Records: r.path(i, ""), FinalRecords: r.path(i, "final"), Training: hospital.Training{Records: r.path(i, "training")},
@@ -155,7 +159,15 @@ func (r *Rehearsal) Refusals(ctx context.Context) (_ *Refusals, err error) {
 		if f.Advice != nil {
 			found.Advice[name] = f.Advice
 		}
+		for panel, seat := range f.Seats {
+			seat.Hospital, seats[panel] = name, append(seats[panel], seat)
+		}
 		checking.Add(1)
+	}
+	for panel, all := range seats {
+		if why := ledger.DescribeTooLarge(r.spec, &wire.Panel{Seats: all}); why != "" {
+			found.TooLarge[panel] = why
+		}
 	}
 	return found, nil
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 )
 
 // S804.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 )
 
 // Each cell has lost a hospital. Two checkers that share no code with the rule say whether the sum over all the others is safe.

@@ -6,11 +6,11 @@ import (
 )
 
 func TestChooseOnce(t *testing.T) {
-	rule := Rule{K: 3, Records: []uint64{100, 10, 10, 10, 10}}
+	rule := Rule{K: 3, Records: []uint64{90, 10, 10, 10, 10}}
 	for _, c := range []struct{ reported, want []int }{
 		{[]int{0, 1, 2, 3, 4}, []int{0, 1, 2, 3, 4}},
 		{[]int{1, 2, 4}, []int{1, 2, 4}},
-		{[]int{0, 1, 2, 3}, []int{1, 2, 3}}, // the first would hold 77%
+		{[]int{0, 1, 2, 3}, []int{1, 2, 3}}, // the first would hold 82% of what another leaves
 		{[]int{0, 1, 2}, nil},
 		{[]int{1, 2}, nil},
 	} {

@@ -9,7 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 )
 
 // This adds panels of over 40 hospitals, which are off because they are slow. Set it after a change to patches or to the audit's search. The gain
@@ -63,7 +63,7 @@ func TestUnsafePatchesAreRefused(t *testing.T) {
 	}{
 		{"one from each of five cells", 100, [][]int{{0, 5, 10, 15, 20}}, true, true},
 		{"four hospitals", 100, [][]int{{0, 5, 10, 15}}, false, true},
-		{"less a cell, it is two hospitals", 100, [][]int{{0, 1, 2, 3, 5}}, false, true},
+		{"less a cell, it is two hospitals", 100, [][]int{{0, 1, 2, 3, 5}}, false, false},
 		{"two differ by four", 100, [][]int{{0, 5, 10, 15, 20}, {0, 5, 10, 16, 21}}, false, true},
 		{"two less a third are one hospital", 100, [][]int{{0, 5, 10, 15, 20}, {1, 6, 11, 16, 21}, {0, 5, 10, 15, 20, 1, 6, 11, 16, 21, 25}}, false, false},
 		{"three add up to one hospital's parity", 100, [][]int{{0, 5, 10, 1, 6, 11}, {1, 6, 11, 15, 20, 16}, {15, 20, 16, 0, 5, 10, 25}}, false, true},

@@ -9,7 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 )
 
 func upTo(n int) []int {
@@ -41,8 +41,16 @@ func oneCell(n int) History { return History{Cells: [][]int{upTo(n)}} }
 
 // fair states the condition on a cell plainly.
 func fair(r Rule, cell []int) bool {
-	sum := r.recordsOf(cell)
-	return len(cell) >= r.K && !slices.ContainsFunc(cell, func(h int) bool { return 100*r.Records[h] > 75*sum })
+	return len(cell) >= r.K && !slices.ContainsFunc(cell, func(h int) bool { return 100*r.Records[h] > 75*seenWith(r, h, cell) })
+}
+
+// seenWith returns a cell's records, less those of its largest hospital other than h.
+func seenWith(r Rule, h int, cell []int) uint64 {
+	var observer uint64
+	for _, other := range r.without(slices.Clone(cell), []int{h}) {
+		observer = max(observer, r.Records[other])
+	}
+	return r.recordsOf(cell) - observer
 }
 
 var sizes = rapid.OneOf(rapid.Uint64Range(1, 12), rapid.Uint64Range(1, 300), rapid.Uint64Range(1, 1e6))
@@ -64,9 +72,9 @@ func TestChoose(t *testing.T) {
 		{"too few to split", even, [][]int{upTo(9)}, []int{8}, nil, "the other 1 would expose"},
 		{"one absent takes four along", even, [][]int{upTo(12)}, []int{11}, upTo(7), ""},
 		{"a cell of K goes out whole", even, [][]int{{7, 8, 9, 10, 11}, upTo(7)}, []int{9}, upTo(7), ""},
-		{"the absent one holds exactly 75%", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 12}, [][]int{upTo(10)}, []int{9}, upTo(5), ""},
-		{"the absent one holds more", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 13}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
-		{"a present one holds more", []uint64{13, 1, 1, 1, 1, 1, 1, 1, 1, 1}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
+		{"the absent one holds exactly 75%", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 9}, [][]int{upTo(10)}, []int{9}, upTo(5), ""},
+		{"the absent one holds more", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 10}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
+		{"a present one holds more", []uint64{10, 1, 1, 1, 1, 1, 1, 1, 1, 1}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
 	} {
 		got, _, err := Rule{K: 5, Records: c.records}.Choose(History{Cells: c.cells}, allBut(c.absent...))
 		if !slices.Equal(got, c.want) || (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
@@ -76,7 +84,7 @@ func TestChoose(t *testing.T) {
 }
 
 func TestCanForm(t *testing.T) {
-	r := Rule{K: 3, Records: []uint64{1, 1, 6, 7}}
+	r := Rule{K: 3, Records: []uint64{1, 1, 3, 4}}
 	if !r.CanForm([]int{0, 1, 2}) {
 		t.Error("refused exactly 75%")
 	}
@@ -93,7 +101,7 @@ func TestSplitAgainstBruteForce(t *testing.T) {
 		all := upTo(len(r.Records))
 		// The most records kept when one hospital is absent, by any split and by one that leaves room.
 		best, bestRoomy := make([]uint64, len(all)), make([]uint64, len(all))
-		crowded := func(h int, cell []int) bool { return 7*r.Records[h] > 5*r.recordsOf(cell) }
+		crowded := func(h int, cell []int) bool { return 7*r.Records[h] > 5*seenWith(r, h, cell) }
 		for set := range 1 << len(all) {
 			var sides [2][]int
 			for _, h := range all {
@@ -128,8 +136,12 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 			if err != nil || !fair(r, cells[0]) || !fair(r, cells[1]) {
 				t.Fatalf("%d hospitals without %d: %v, %v", n, absent, cells, err)
 			}
-			bound := r.Records[absent] + max(2*r.Records[absent]/5, r.recordsOf(upTo(n)[n-4:]))
-			if out := r.recordsOf(cells[1]); out > bound+r.Records[n-1] {
+			// The smallest hospitals go with it, until those beside the largest of them cover it.
+			bound, fillers := r.Records[absent], 0
+			for ; fillers < 4 || 5*(bound-r.Records[absent]-r.Records[n-fillers]) < 2*r.Records[absent]; fillers++ {
+				bound += r.Records[n-1-fillers]
+			}
+			if out := r.recordsOf(cells[1]); out > bound {
 				t.Errorf("%d hospitals without %d: %d records out, against a bound of %d", n, absent, out, bound)
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 )
 
 // withSubgroups gives each hospital a share of the first of two subgroups, and ranges as wide as the widest that hospitals state.

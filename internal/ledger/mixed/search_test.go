@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
@@ -186,20 +186,8 @@ func (m measure) isPlainlyDominated(set []int) bool {
 	return isDominated(own) || slices.ContainsFunc(m.sums, func(sum []int) bool { return isDominated(own ^ maskOf(sum)) })
 }
 
-// isDominated takes each hospital in turn to have the most that it can, and the others the least.
 func (m measure) isDominated(set []int) bool {
-	sums := append(slices.Clip(m.sums), set)
-	if slices.Equal(m.least, m.most) {
-		return dominance.Find(sums, m.least) != nil
-	}
-	for h, most := range m.most {
-		sizes := slices.Clone(m.least)
-		sizes[h] = most
-		if slices.Contains(dominance.Find(sums, sizes), h) {
-			return true
-		}
-	}
-	return false
+	return dominance.FindInRanges(append(slices.Clip(m.sums), set), m.least, m.most) != nil
 }
 
 func TestTheSearchFindsASafeCohortExactlyIfThereIsOne(t *testing.T) {

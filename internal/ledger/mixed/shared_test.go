@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
+	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )

@@ -23,23 +23,23 @@ func seatsOf(list []int) (s seats) {
 	return s
 }
 
-func (t twin) weigh(s seats) (total, largest uint64) {
+func (t twin) weigh(s seats) (total, largest, second uint64) {
 	for ; s != 0; s &= s - 1 {
 		records := t[bits.TrailingZeros64(uint64(s))]
-		total, largest = total+records, max(largest, records)
+		total, largest, second = total+records, max(largest, records), max(second, min(largest, records))
 	}
-	return total, largest
+	return total, largest, second
 }
 
 func (t twin) records(s seats) uint64 {
-	total, _ := t.weigh(s)
+	total, _, _ := t.weigh(s)
 	return total
 }
 
-// hides reports whether s has K seats, of which none holds more than so many parts of the records.
+// hides reports whether s has K seats, of which none holds more than so many parts of the records that another's leave.
 func (t twin) hides(s seats, parts, of uint64) bool {
-	total, largest := t.weigh(s)
-	return bits.OnesCount64(uint64(s)) >= form.MinHospitals && of*largest <= parts*total
+	total, largest, second := t.weigh(s)
+	return bits.OnesCount64(uint64(s)) >= form.MinHospitals && of*largest <= parts*(total-second)
 }
 
 // covers returns the most records that a cohort without the absent can hold, with no new patch.

@@ -96,7 +96,7 @@ func WhyGivenUp(t *wire.Tally) string {
 }
 
 // WhyNeverRanked is [WhyGivenUp] for a finalist.
-const WhyNeverRanked = "the final was sealed without this model, and one of its hospitals was revoked before it had finished it; so it can never be ranked"
+const WhyNeverRanked = "the final was sealed without this model, and one of its hospitals was revoked, or excluded from further sums, before it had finished it; so it can never be ranked"
 
 // DescribeGrounds says why a submission was set aside, or is "" for grounds that the rules do not know.
 func DescribeGrounds(grounds wire.Grounds) string {

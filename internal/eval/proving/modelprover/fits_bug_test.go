@@ -19,7 +19,7 @@ import (
 // of depth 6, and the large hospital has the 50,000 records of an average one. A fix may refuse the submission or the enrolment.
 func TestEveryTallyLeavesRoomForEveryHospitalThatOwesIt(t *testing.T) {
 	const large = 50_000
-	small, usual := slices.Repeat([]uint64{5000}, 5), slices.Repeat([]uint64{large}, 5)
+	small, usual := slices.Repeat([]uint64{5600}, 5), slices.Repeat([]uint64{large}, 5)
 	specOf := func(c *lt.Consortium, sample uint32) *wire.ChallengeSpec {
 		spec := c.Spec("sepsis")
 		spec.Inference, spec.MaxProofCost, spec.ProofSample = wire.Inference_INFERENCE_REQUIRED, 25_000_000, sample

@@ -231,3 +231,35 @@ func TestFinalBins(t *testing.T) {
 	}
 	c.store("final-bins")
 }
+
+// The limit of 75% counted h1's records as cover for h0's, even against h1.
+func TestTwoLarge(t *testing.T) {
+	c := New(4)
+	c.Launch(c.Spec("sepsis"), []uint64{500, 500, 3, 3, 3}, "ada")
+	c.Save("ada", "sepsis", "first")
+	c.store("two-large-unscored")
+	c.Collect(1)
+	c.Publish(1)
+	c.Save("ada", "sepsis", "second")
+	c.store("two-large")
+}
+
+// The two largest were once left out together, with three tiny ones. A later challenge has the same records.
+func TestWeakCell(t *testing.T) {
+	c := New(4)
+	records := slices.Concat([]uint64{300, 300}, sets(3, 3), sets(10, 100), sets(5, 150))
+	c.Launch(c.Spec("sepsis"), records, "ada")
+	c.Score("ada", "sepsis", "first")
+	number := c.Save("ada", "sepsis", "second")
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Reports: c.keepReports(number, c.Tally(1).Seal.Cohort[2:]...)})...)
+	c.wait(60_000, func() bool { return c.Tally(number).Seal != nil })
+	c.Publish(number)
+	later := c.Spec("stroke")
+	later.SameRecordsAs = "sepsis"
+	c.Pass(ChallengeMotion(later))
+	for seat, n := range records {
+		c.Accept(c.Enrol(HospitalName(uint32(seat)), "stroke", n, 0))
+	}
+	c.Accept(c.Invite("stroke", "ada"), c.Open("stroke"))
+	c.store("weak-cell")
+}

@@ -1,55 +1,11 @@
-// Package dominance finds the hospitals that hold over 75% of some linear combination of sums,
-// when records are counted by the size of their coefficient. It is exact, and shares no argument
-// or code with package cohort, whose limit it checks.
 package dominance
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math/big"
 	"slices"
 )
-
-// Find returns those hospitals in rising order. A hospital is an index into records.
-func Find[H int | uint32, Sum ~[]H](sums []Sum, records []uint64) (hospitals []H) {
-	in := make([][]int, len(records))
-	for i, sum := range sums {
-		for _, h := range sum {
-			in[h] = append(in[h], i)
-		}
-	}
-	// Hospitals that are in the same sums form a class, and always have the same coefficient.
-	t, classes, classOf := tableau{rows: map[int]vector{}}, map[string]int{}, make([]int, len(records))
-	rows := make([]vector, len(sums))
-	for i := range rows {
-		rows[i] = vector{}
-	}
-	for h := range records {
-		key := fmt.Sprint(in[h])
-		c, known := classes[key]
-		if !known {
-			c = len(classes)
-			classes[key], t.records = c, append(t.records, new(big.Rat))
-		}
-		classOf[h] = c
-		t.records[c].Add(t.records[c], new(big.Rat).SetUint64(records[h]))
-		for _, i := range in[h] {
-			rows[i][c] = big.NewRat(1, 1)
-		}
-	}
-	for _, row := range rows {
-		t.add(row)
-	}
-	for h, c := range classOf {
-		enough := new(big.Rat).SetUint64(records[h])
-		enough.Mul(enough, big.NewRat(4, 3))
-		if len(in[h]) > 0 && t.records[c].Cmp(enough) < 0 && t.lightest(c).Cmp(enough) < 0 {
-			hospitals = append(hospitals, H(h))
-		}
-	}
-	return hospitals
-}
 
 // A vector holds only its entries that are not zero.
 type vector map[int]*big.Rat
@@ -74,8 +30,8 @@ type tableau struct {
 
 // add extends the basis to span one more sum.
 func (t tableau) add(sum vector) {
-	for pivot, row := range t.rows {
-		if sum[pivot] != nil {
+	for _, pivot := range slices.Collect(maps.Keys(sum)) { // no row has another's pivot, so the order does not matter
+		if row := t.rows[pivot]; row != nil {
 			sum = sum.plus(new(big.Rat).Neg(sum[pivot]), row)
 		}
 	}

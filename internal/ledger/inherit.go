@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Earlier rules counted one hospital's records as cover for another's, even against the first. The migration holds each history
+// to today's limit, and where it falls short, excludes hospitals from all further sums as [cohort.Rule.Inherit] says.
+
+// ExcludedHospitals returns the names of those on a panel.
+func ExcludedHospitals(panel *wire.Panel) (names []string) {
+	for _, seat := range panel.Seats {
+		if seat.Excluded {
+			names = append(names, seat.Hospital)
+		}
+	}
+	return names
+}
+
+func (s *step) inheritHistories() {
+	var sums map[string][][]uint32 // read once, and only if they are needed
+	for _, sharers := range s.openPanelsByHistory() {
+		c := s.cohortsOn(sharers[0])
+		if c.Keeps(c.history, s.measuresOn(c, sharers, nil)) {
+			continue
+		}
+		if sums == nil {
+			sums = s.sealedCohorts()
+		}
+		in := c.Inherit(c.history, s.measuresOn(c, sharers, sums))
+		for _, place := range in.Excluded {
+			c.listed[place].Excluded = true
+		}
+		c.remember(in.History)
+		c.keeper.UnusedPatches = 0
+		for _, name := range sharers {
+			s.exclude(name, in)
+		}
+		for _, name := range slices.DeleteFunc(sharers, isFinal) {
+			s.formCell(name)
+			s.askAgain(name)
+			if state.Standings.Get(s.View, name) != nil {
+				add(&s.rollsDue, name)
+			}
+		}
+	}
+}
+
+// openPanelsByHistory returns the panels of the challenges that have opened, grouped by the history that they share.
+func (v *View) openPanelsByHistory() (groups [][]string) {
+	places := map[string]int{}
+	for _, challenge := range state.Directories.Get(v, state.Only).GetChallenges() {
+		for _, name := range []string{form.TestPanel(challenge), form.FinalPanel(challenge), form.TrainingPanel(challenge)} {
+			panel := state.Panels.Get(v, name)
+			if panel == nil || !state.Challenges.Must(v, challenge).Open {
+				continue
+			}
+			keeper := cmp.Or(panel.SharedHistory, name)
+			if _, known := places[keeper]; !known {
+				places[keeper], groups = len(groups), append(groups, nil)
+			}
+			groups[places[keeper]] = append(groups[places[keeper]], name)
+		}
+	}
+	return groups
+}
+
+// sealedCohorts returns the different ones of each panel, oldest first.
+func (s *step) sealedCohorts() map[string][][]uint32 {
+	cohorts, seen := map[string][][]uint32{}, map[string]bool{}
+	for number := range s.agenda.Tallies {
+		t := state.Tallies.Must(s.View.Fresh(), state.NumberID(number+1)) // the block's own view would keep them all
+		if key := fmt.Sprint(t.Panel, t.Seal.GetCohort()); t.Seal != nil && !seen[key] {
+			seen[key], cohorts[t.Panel] = true, append(cohorts[t.Panel], t.Seal.Cohort)
+		}
+	}
+	return cohorts
+}
+
+// measuresOn returns the whole sets with the sums of all the panels that share a history, and then each one's subgroups with its own sums.
+func (v *View) measuresOn(c *cohorts, sharers []string, sealed map[string][][]uint32) []cohort.Measure {
+	measures := make([]cohort.Measure, 1)
+	for _, records := range c.Records {
+		measures[0].Sizes = append(measures[0].Sizes, cohort.Range{Least: records, Most: records})
+	}
+	for _, name := range sharers {
+		own := v.cohortsOn(name)
+		var sums [][]int
+		for _, seats := range sealed[name] {
+			sums = append(sums, own.placesOf(convert[int](seats)))
+		}
+		measures[0].Sums = append(measures[0].Sums, sums...)
+		for _, sizes := range c.byPlace(v.SpecOf(name), own.panel, v.summedOn(name)) {
+			measures = append(measures, cohort.Measure{Sizes: sizes, Sums: sums, WholeCells: own.WholeCells})
+		}
+	}
+	return measures
+}
+
+// exclude marks a panel's seats, and its hospitals' duties, by which their nodes learn of it.
+func (s *step) exclude(name string, in cohort.Inheritance) {
+	c := s.cohortsOn(name)
+	for seat, place := range c.places {
+		if slices.Contains(in.Excluded, place) {
+			_, duty := s.seated(name, uint32(seat))
+			c.panel.Seats[seat].Excluded, duty.Excluded, duty.Exposed = true, true, slices.Contains(in.Exposed, place)
+		}
+	}
+	if c.panel.SharedHistory == "" || isFinal(name) {
+		return
+	}
+	placed := slices.Concat(in.Cells...)
+	asked := slices.DeleteFunc(celled(c.panel), func(seat uint32) bool { return !slices.Contains(placed, c.places[seat]) })
+	c.panel.Cells = nil
+	if len(asked) > 0 {
+		c.panel.Cells = []*wire.Cell{{Seats: asked}}
+	}
+}

@@ -32,9 +32,9 @@ type assignment struct {
 	cancel        context.CancelFunc
 	stage         atomic.Int32
 	fetching      atomic.Bool
-	awaitsMembers atomic.Bool  // for its coin, or to send its report
-	lacksShares   atomic.Int32 // of its coin, once it has asked for those twice in vain
-	givenUp       atomic.Int32 // how many of its reports have been
+	awaitsMembers atomic.Bool               // for its coin, or to send its report
+	lacksShares   atomic.Pointer[shortfall] // of its coin, or nil
+	givenUp       atomic.Int32              // how many of its reports have been
 	awaitsDisk    atomic.Bool
 	early         atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }

@@ -49,6 +49,9 @@ func TestNoLyingMemberChangesAHospitalsSample(t *testing.T) {
 					t.Errorf("with %s in place %d, enough is %t after %d answers", name, place, enough, route+1)
 				}
 			}
+			if isPlain := name == "another seat's path" || name == "nothing"; collector.isMixed == isPlain { // whose member is asked again by itself
+				t.Errorf("with %s in place %d, all would be asked again: %t", name, place, collector.isMixed)
+			}
 			if collector.value != wantSample || !proto.Equal(collector.coin, wantCoin) || (exposed == 1) != (lie == falseShare) {
 				t.Errorf("with %s in place %d, the coin is %x and not %x, or %d members are exposed", name, place, collector.value, wantSample, exposed)
 			}

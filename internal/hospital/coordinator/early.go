@@ -53,7 +53,9 @@ func (e *earlyStart) Claim(bool) {}
 func (e *earlyStart) TossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.Coin, error) {
 	if !wait.Closed(e.saved) && e.confirmConsent() == nil {
 		tossed := steps.Time("early_coin")
-		shares, err := e.askForCoin(ctx, digest, firstCoinPatience)
+		asking, cancel := context.WithTimeout(ctx, longestCoinPatience) // a member that has restarted may never know the terms
+		shares, err := e.askForCoin(asking, digest, firstCoinPatience, true)
+		cancel()
 		if err == nil && shares.coin != nil {
 			tossed()
 			return shares.value, shares.coin, nil

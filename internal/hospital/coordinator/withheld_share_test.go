@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ import (
 )
 
 // answering is a member that answers pings, and each request with the same share. If that is nil, it withholds it.
-func answering(share *wire.Answer) http.HandlerFunc {
+func answering(share *wire.Answer, asked *atomic.Int32) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != link.RequestsStream {
 			http.NotFound(w, r)
@@ -36,6 +37,9 @@ func answering(share *wire.Answer) http.HandlerFunc {
 		stream, err := link.Accept(w, r, link.MaxRequest, nil)
 		for number := uint64(0); err == nil; number++ {
 			err = stream.Receive(new(wire.Request))
+			if err == nil {
+				asked.Add(1)
+			}
 			if err == nil && share != nil {
 				err = stream.Send(&wire.Answers{Answers: []*wire.Answer{{Request: number, CoinAnswer: share.CoinAnswer, CoinPath: share.CoinPath}}})
 			}
@@ -51,6 +55,7 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 	shares := map[uint32]*wire.Answer{1: members.BlockAnswer(1, 0, 1), 2: members.BlockAnswer(1, 0, 2)}
 	cfg := &settings.Config{Name: "riverside", Key: filepath.Join(folder, "key"), Trust: filepath.Join(folder, "trust"), Data: folder}
 	cfg.Routes.API = map[string]string{}
+	var asked atomic.Int32
 	for id := range uint32(4) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -59,7 +64,7 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 		defer listener.Close()
 		cfg.Routes.API[lt.MemberName(id)] = listener.Addr().String()
 		if id > 0 {
-			go link.NewServer(members.Member(id), answering(shares[id]), slog.New(slog.DiscardHandler)).ServeTLS(listener, "", "")
+			go link.NewServer(members.Member(id), answering(shares[id], &asked), slog.New(slog.DiscardHandler)).ServeTLS(listener, "", "")
 		}
 	}
 	unwritten := errors.Join(ht.Key.Write(cfg.Key), members.Trust.Write(cfg.Trust))
@@ -85,8 +90,11 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 		t.Fatal("it reaches no quorum")
 	}
 	go a.TossCoin(t.Context(), digest)
-	if !within(time.Minute+2*longestCoinPatience, func() bool { return a.lacksShares.Load() == 1 && c.isStuck(1, a) }) {
+	if !within(time.Minute+2*longestCoinPatience, func() bool { return a.withheldShares() == 1 && c.isStuck(1, a) }) {
 		t.Error("it does not count as stuck, so scores wait for it")
+	}
+	if asked.Load() != 3 {
+		t.Errorf("three members have had %d requests by then", asked.Load())
 	}
 }
 

@@ -63,6 +63,7 @@ type pipe struct {
 	sent    uint64
 
 	isSilent atomic.Bool // it answers no ping
+	isEmpty  atomic.Bool // its member's machine has all that was sent
 }
 
 func (p *pipe) Send(message any) error {
@@ -89,6 +90,7 @@ func (p *pipe) Receive(message any) error {
 }
 
 func (p *pipe) Together(sends func() error) error { return sends() }
+func (p *pipe) MayHoldBytes() bool                { return !p.isEmpty.Load() }
 func (p *pipe) Ping() error                       { return nil }
 func (p *pipe) RoundTrip() time.Duration          { return ms }
 func (p *pipe) Close() error                      { p.end(); return nil }

@@ -58,3 +58,21 @@ func TestNothingThatIsQueuedLeavesOnceConsentIsWithdrawn(t *testing.T) {
 		})
 	}
 }
+
+func TestConsentIsWatchedOnlyWhileARequestCouldBeCalledBack(t *testing.T) {
+	for cutLines, want := range []int64{0, int64(time.Minute / watchEvery)} {
+		synctest.Test(t, func(t *testing.T) {
+			b := broadcasterTo(t, hang, hang, hang, hang) // they wait for the ledger
+			synctest.Wait()
+			for _, r := range b.present().routes[cutLines:] {
+				r.stream.(*pipe).isEmpty.Store(true)
+			}
+			var looks atomic.Int64
+			go b.Ask(t.Context(), 1, new(wire.Request), Consent{Holds: func() bool { return looks.Add(1) > 0 }}, func(int, *wire.Answer) (bool, error) { return false, nil })
+			time.Sleep(time.Minute + ms)
+			if got := looks.Load() - 4; got != want {
+				t.Errorf("with %d lines cut, it reads the settings %d times in a minute", cutLines, got)
+			}
+		})
+	}
+}

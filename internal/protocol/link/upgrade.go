@@ -153,14 +153,20 @@ func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*
 	return s, nil
 }
 
-// resetOnClose has the kernel drop what it has not sent when a connection is closed. A wrapper must have a method NetConn.
+// resetOnClose has the kernel drop what it has not sent when a connection is closed.
 func resetOnClose(conn net.Conn) {
-	switch conn := conn.(type) {
-	case *net.TCPConn:
-		_ = conn.SetLinger(0) // it fails only if the connection has
-	case interface{ NetConn() net.Conn }:
-		resetOnClose(conn.NetConn())
+	if tcp := tcpBeneath(conn); tcp != nil {
+		_ = tcp.SetLinger(0) // it fails only if the connection has
 	}
+}
+
+// tcpBeneath returns the socket of a connection, or nil. A wrapper must have a method NetConn.
+func tcpBeneath(conn net.Conn) *net.TCPConn {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return tcpBeneath(wrapper.NetConn())
+	}
+	tcp, _ := conn.(*net.TCPConn)
+	return tcp
 }
 
 func beneathTLS(conn net.Conn) net.Conn {

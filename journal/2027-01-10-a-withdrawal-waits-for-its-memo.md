@@ -9,6 +9,14 @@ If posting timed out, the node never looked whether the memo had come, so on ver
 - The command neither posts nor reads the ledger, since members would see when it ran. The node copies each memo that the ledger shows into its data folder, and the command opens that.
 - An idle node posts once a minute, and no longer every ten, since a person now waits for it. All hospitals do so at the full minute, and so share a block or two. That is 57,600 entries a day from 40 hospitals.
 - A node whose owed tallies change posts one as soon as 5 s have passed since its last. So in a rush it posts a fortieth as many as it makes reports, and a node that only waits posts none.
+- Each memo leaves 100 ms after it was begun. The first version had no such slot, and a long list's few milliseconds would have shown in memos that are all due at one moment.
+
+**What it gains by itself.** 4 members and 8 hospitals on four cores of a busy machine, 80 ms apart, with 10 ms for a sync, the template's withdrawals and a linear model a second. Old and new ran in turn, 25 scores each, all checked.
+
+| | median wait, s | slowest, s | a member's CPU-s for a score |
+| --- | --- | --- | --- |
+| a memo for each task | 2.32, 2.12, 2.04 | 2.98, 2.76, 2.83 | 0.137, 0.139, 0.127 |
+| no wait | 1.24, 1.28, 1.28 | 1.49, 1.83, 1.79 | 0.119, 0.117, 0.109 |
 
 **What is given up.** A withdrawal that is not yet saved can be in a counted report for up to about 5 s before a memo has it. If the whole machine is lost just then, the patient is counted again until the operator,
 whose command has failed, runs it again. Before, that was so only for a withdrawal during the report's own task. The budget allows for each score's withdrawals by itself, so it holds either way.

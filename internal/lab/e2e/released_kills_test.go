@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
@@ -48,31 +49,36 @@ func hashesIn(dir string) map[string]string {
 	return hashes
 }
 
-// killUnderLoad kills every node at a moment when so many members have run a block that the others have not.
+// killUnderLoad kills every node at a moment when the members' heights are as wanted.
 // It returns the keys of the teams whose invitations were confirmed until then.
-func (r *released) killUnderLoad(challenge string, ahead int) (invited [][]byte) {
+func (r *released) killUnderLoad(challenge string, wanted func(heights []uint64) bool) (invited [][]byte) {
 	ctx, stop := context.WithCancel(r.ctx)
 	defer stop()
 	var load sync.WaitGroup
+	first := make(chan struct{})
+	confirmed := sync.OnceFunc(func() { close(first) })
 	load.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			key := identity.NewKey()
 			lt.Must(0, identity.WriteCard(filepath.Join(r.dir, "load.card"), key.TeamCard(fmt.Sprint("load-", i))))
 			if _, err := r.try("PATH=" + r.programs + ":$PATH; " + asStoredTeam + "challenge invite " + challenge + " ../load.card --key organiser/organiser.key --timeout 3s"); err == nil {
 				invited = append(invited, key.Public())
+				confirmed()
 			}
 		}
 	})
-	random := rand.New(rand.NewPCG(70, uint64(ahead)))
+	for !wait.Closed(first) {
+		r.pause()
+	}
 	for tries := 1; ; tries++ {
-		time.Sleep(time.Duration(20+random.IntN(100)) * time.Millisecond)
-		// Those that are paused last have time to run a block for which the others had just voted.
-		each(r.Members[ahead:], (*local.Node).Pause)
+		// The first member's next write may be a block that it is the first to run, or a vote after which it has time to run one.
+		for last := lastWriteOf(r.Members[0]); lastWriteOf(r.Members[0]) == last && r.ctx.Err() == nil; {
+			time.Sleep(50 * time.Microsecond)
+		}
+		each(r.Members[1:], (*local.Node).Pause)
 		time.Sleep(20 * time.Millisecond)
-		each(r.Members[:ahead], (*local.Node).Pause)
-		heights := r.heightsOnDisk()
-		top := slices.Max(heights)
-		if len(slices.DeleteFunc(slices.Clone(heights), func(h uint64) bool { return h < top })) == ahead && tries > 3 {
+		r.Members[0].Pause()
+		if heights := r.heightsOnDisk(); wanted(heights) {
 			r.t.Logf("killed at the heights %v, after %d tries", heights, tries)
 			break
 		}
@@ -83,6 +89,16 @@ func (r *released) killUnderLoad(challenge string, ahead int) (invited [][]byte)
 	each(slices.Concat(r.Members, r.Hospitals), (*local.Node).Kill)
 	load.Wait()
 	return invited
+}
+
+// lastWriteOf returns what changes whenever a member writes to its database's log.
+func lastWriteOf(n *local.Node) (sign string) {
+	for _, path := range lt.Must(filepath.Glob(filepath.Join(recovery.StateDir(n.Data()), "*.log"))) {
+		if info, err := os.Stat(path); err == nil {
+			sign += fmt.Sprint(info.Size(), info.ModTime())
+		}
+	}
+	return sign
 }
 
 // heightsOnDisk returns what a kill would leave of paused members.
@@ -104,24 +120,21 @@ func (r *released) heightsOnDisk() []uint64 {
 	return heights
 }
 
-// upgradeAmongKills starts the members and some hospitals on today's programs. It kills the members again and again, later each time, until they are ready.
-func (r *released) upgradeAmongKills(hospitals []*local.Node) {
-	r.startOn(lt.Must(plainBinary()), slices.Concat(r.Members, hospitals)...)
+// upgradeAmongKills starts nodes on today's programs. It kills the members again and again, later each time, and then waits until they are ready.
+func (r *released) upgradeAmongKills(members, hospitals []*local.Node) {
+	r.startOn(lt.Must(plainBinary()), slices.Concat(hospitals, members)...)
 	random := rand.New(rand.NewPCG(70, 0))
 	for round := 1; round <= 16; round++ {
 		time.Sleep(time.Duration(random.IntN(60*round)) * time.Millisecond)
-		for _, i := range random.Perm(len(r.Members))[:1+random.IntN(len(r.Members))] {
-			r.Members[i].Kill()
-			ok(r.t, r.Members[i].Start())
+		for _, i := range random.Perm(len(members))[:1+random.IntN(len(members))] {
+			members[i].Kill()
+			ok(r.t, members[i].Start())
 		}
 	}
 	r.holdTo([]pinnedCommand{{"member rules 4 --config " + r.Members[0].Config(), []byte(`{"rules": 4}`)}})
 }
 
 func (r *released) requireInvited(challenge string, keys [][]byte) {
-	if len(keys) == 0 {
-		r.t.Error("no invitation was confirmed")
-	}
 	for _, key := range keys {
 		view := lt.Must(r.Client.Read(r.ctx, &wire.Query{About: &wire.Query_Team{Team: key}}))
 		if team, err := view.Team(key); !slices.Contains(team.GetChallenges(), challenge) {

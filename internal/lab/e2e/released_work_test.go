@@ -70,11 +70,17 @@ func TestEveryKindOfPendingWorkOutlastsAnUpgrade(t *testing.T) {
 				}
 			}
 
-			// More than f members hold the later block in one case, so the others must fetch its state. Otherwise it is given up.
-			ahead := map[string]int{version1: 1, version2: 2, version3: 1}[commit]
-			invited := r.killUnderLoad("scans", ahead)
-			r.upgradeAmongKills(slices.Concat(first[1:], last[:4]))
+			// The first member alone has run a decided block, which is given up. Or a quorum needs one that is far behind, and fetches the base.
+			members, wanted := r.Members, func(h []uint64) bool { return h[0] > slices.Max(h[1:]) }
+			if commit == version2 {
+				r.Members[2].Kill()
+				members, wanted, absent = r.Members[:3], func(h []uint64) bool { return h[0] == h[1] && h[0] > h[2]+1 }, append(absent, r.Members[3])
+			}
+			invited := r.killUnderLoad("scans", wanted)
+			r.upgradeAmongKills(members, slices.Concat(first[1:], last[:4]))
 			r.requireInvited("scans", invited)
+			// It must then read its old memo, and retire nothing, since the final needs it.
+			ok(t, os.RemoveAll(absent[1].Data()))
 			r.startOn(lt.Must(plainBinary()), absent...)
 
 			r.finish(narrow, append(pending, scanned))

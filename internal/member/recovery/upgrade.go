@@ -232,7 +232,8 @@ func (u *Upgrade) signIfSafe(s *survey) (waiting, _ error) {
 	if waiting != nil {
 		return fmt.Errorf("%w. This member's folder is unchanged; %s", waiting, seeUpgrading), nil
 	}
-	if waiting = errors.New("it takes a quorum's signatures"); !isWithin(s.own, holder) || identity.MemberByKey(s.roster, u.Key.Public()) == nil {
+	waiting = errors.New("it takes a quorum's signatures")
+	if !isWithin(s.own, holder) || identity.MemberByKey(s.roster, u.Key.Public()) == nil {
 		return waiting, nil
 	}
 	plan := upgradePlan(holder)

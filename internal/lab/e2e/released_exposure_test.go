@@ -29,7 +29,7 @@ func TestAHospitalThatEarlierSumsExposeIsToldAndSummedNoMore(t *testing.T) {
 	r.askAsOld("status "+r.submit(1, "pair.onnx --challenge pair --force")+" --wait", new(any))
 
 	each(slices.Concat(r.Members, r.Hospitals), (*local.Node).Stop)
-	r.upgradeAmongKills(r.Hospitals)
+	r.upgradeAmongKills(r.Members, r.Hospitals)
 	says := func(command, want string) {
 		t.Helper()
 		if out, _ := r.try(asStoredTeam + command); !strings.Contains(strings.Join(strings.Fields(out), " "), want) {

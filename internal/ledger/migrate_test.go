@@ -363,3 +363,15 @@ func TestAGrowthThatIsUnderWayAtTheMigrationIsHeldToTheNewRules(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueOfSecondScoresEndsOnAPanelThatTheMigrationLeavesNoCell(t *testing.T) {
+	s := &stage{Consortium: lt.Stored(3, "two-large")}
+	lt.Forge(s.Consortium, "queued/1", func(link *wire.Queued) { link.Tally = 1 })
+	lt.Forge(s.Consortium, "agenda", func(agenda *wire.Agenda) {
+		agenda.Rescoring = []*wire.RescoreQueue{{Panel: form.TestPanel("sepsis"), First: 1, Last: 1}}
+	})
+	s.Migrate()
+	if left := s.agenda(); len(left.Rescoring) > 0 || left.Tallies != 2 {
+		t.Errorf("this is left: %v", left)
+	}
+}

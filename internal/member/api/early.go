@@ -92,7 +92,7 @@ func (api publicAPI) GetEarlyReceipt(ctx context.Context, request *wire.EarlyReq
 	case t.Result.Sharing != decryption.Sharing:
 		err = errOtherSharing
 	default:
-		r.Shares, err = api.ownShares(ctx, blobs.Evidence(t.Id, decryption.ShareSet))
+		r.Shares, err = api.ownShares(ctx, t, decryption)
 	}
 	return r, err
 }
@@ -142,9 +142,9 @@ func (api publicAPI) proveEarly(ctx context.Context, number uint64, read func(*l
 }
 
 // ownShares reads the set of shares from which this member decrypted a tally, in the caller's turn.
-func (s *Server) ownShares(ctx context.Context, ref blobs.Ref) (set *wire.ShareSet, err error) {
-	err = s.diskFor(ref).Do(ctx, accountOf(ctx).ownerOrNil(), func() error {
-		blob, err := s.Blobs.Held(ref)
+func (s *Server) ownShares(ctx context.Context, t *wire.Tally, decryption *wire.Decryption) (set *wire.ShareSet, err error) {
+	err = s.diskFor(blobs.Evidence(t.Id, decryption.ShareSet)).Do(ctx, accountOf(ctx).ownerOrNil(), func() error {
+		blob, err := s.Tallies.SharesOf(t.Id, decryption)
 		if err == nil {
 			set, err = wire.Decode[wire.ShareSet](blob)
 		}

@@ -1,11 +1,13 @@
 package tallies
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -63,6 +65,16 @@ func (w *Worker) AwaitPlaintext(ctx context.Context, number uint64) (*wire.Decry
 		return nil, err
 	}
 	return wire.Decode[wire.Decryption](encoded)
+}
+
+// SharesOf returns the set from which this member made a decryption of the tally with an id. It may not be on the disk yet.
+func (w *Worker) SharesOf(id []byte, decryption *wire.Decryption) ([]byte, error) {
+	if d := w.tallyStates.find(decryption.Tally); d != nil {
+		if set, err := d.shelf.get(shelfKey{kind: shareSet}); err == nil && bytes.Equal(wire.Hash(set), decryption.ShareSet) {
+			return set, nil
+		}
+	}
+	return w.Blobs.Held(blobs.Evidence(id, decryption.ShareSet))
 }
 
 // awaitTally calls look after each block, and when the channel that it gave is closed, until it is done or the tally has ended.

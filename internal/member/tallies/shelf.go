@@ -46,6 +46,7 @@ const (
 	newShare // which is not checked yet
 	goodShare
 	plaintext
+	shareSet // from which that came
 )
 
 type shelved struct {

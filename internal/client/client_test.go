@@ -88,6 +88,7 @@ func TestLiars(t *testing.T) {
 	run("replayed entry", (*scene).testReplayedEntry)
 	run("slow members", (*scene).testSlowMembers)
 	run("far members", (*scene).testFarMembers)
+	run("a busy reader", (*scene).testBusyReader)
 	run("a near member that dawdles", (*scene).testDawdlingMember)
 	run("busy members", (*scene).testBusyMembers)
 	run("narrow uplink", (*scene).testNarrowUplink)
@@ -267,6 +268,27 @@ func (s *scene) testDawdlingMember(t *testing.T) {
 	must(cl.ShortReceipt(s.ctx, s.first.ID))
 	if !othersAsked.Load() {
 		t.Error("the client waited 3.8 s for a member that it had chosen for being quick")
+	}
+}
+
+func (s *scene) testBusyReader(t *testing.T) {
+	var greeted atomic.Bool
+	far := front{asked: func(path string) {
+		if path == "/" {
+			greeted.Store(true)
+			<-t.Context().Done()
+		}
+	}}
+	cl := through(t, s.Consortium, front{}, far, far, far)
+	must(cl.Status(s.ctx, s.first.ID))
+	if greeted.Load() {
+		t.Error("one read has begun a race")
+	}
+	for reads := 0; !cl.IsNearest(0); reads++ {
+		if reads == 1000 {
+			t.Fatal("it never finds the member that is near")
+		}
+		must(cl.Status(s.ctx, s.first.ID))
 	}
 }
 

@@ -1,22 +1,27 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // A model or a receipt of a few megabytes takes a new connection up to ten round trips, which to another continent is
-// a third of a team's whole wait. So a client that submits or waits first finds a member that is near, and turns to it before
+// a third of a team's whole wait. So a client that submits, waits or reads often finds a member that is near, and turns to it before
 // the others. It trusts that member no more for it, and one that fails or stalls is benched like any other.
 const (
 	// racers is how many members are tried at once. If a third of twelve are near, one of those is among them 97 times in 100.
 	racers = 6
 	// nearFor is how long the winner stays first. A new race spreads the load, and passes over a member that has stopped.
 	nearFor = 20 * time.Second
+	// manyCalls within that time are worth a race.
+	manyCalls = 40
 )
 
 // A race names the two members that were the first to answer.
@@ -24,23 +29,41 @@ type race struct {
 	began time.Time
 	ended chan struct{} // once there is a winner, or will be none
 
+	last *member // the winner before, or nil, which stays first until this race has one
+
 	winner, runnerUp atomic.Pointer[member]
 }
 
 // FindNear returns once a recent race has ended, and begins one if need be. Calls then turn first to its winner.
 // [Client.Send] and [Client.Wait] do this themselves. A caller that reads before either saves a far connection by doing it first.
-func (c *Client) FindNear(ctx context.Context) {
-	r := c.race.Load()
-	if r == nil || time.Since(r.began) > nearFor {
-		if next := (&race{began: time.Now(), ended: make(chan struct{})}); c.race.CompareAndSwap(r, next) {
+func (c *Client) FindNear(ctx context.Context) { await(ctx, c.recentRace().ended) }
+
+// recentRace begins one if need be.
+func (c *Client) recentRace() *race {
+	if r := c.race.Load(); !r.isRecent() {
+		if next := (&race{began: time.Now(), ended: make(chan struct{}), last: c.near()}); c.race.CompareAndSwap(r, next) {
 			go c.run(next)
 		}
-		r = c.race.Load()
 	}
-	select {
-	case <-r.ended:
-	case <-ctx.Done():
-	}
+	return c.race.Load()
+}
+
+func (r *race) isRecent() bool { return r != nil && time.Since(r.began) <= nearFor }
+
+// A callCount has the times of a client's latest calls. Its zero value is ready.
+type callCount struct {
+	mu     sync.Mutex
+	times  [manyCalls]time.Time
+	oldest int
+}
+
+// areMany counts a call, and reports whether there have been many lately.
+func (n *callCount) areMany() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	many := time.Since(n.times[n.oldest]) <= nearFor
+	n.times[n.oldest], n.oldest = time.Now(), (n.oldest+1)%manyCalls
+	return many
 }
 
 func (c *Client) run(r *race) {
@@ -74,10 +97,14 @@ func (c *Client) run(r *race) {
 
 // near returns the winner of the last race, or nil.
 func (c *Client) near() *member {
-	if r := c.race.Load(); r != nil {
+	switch r := c.race.Load(); {
+	case r == nil:
+		return nil
+	case wait.Closed(r.ended):
 		return r.winner.Load()
+	default:
+		return cmp.Or(r.winner.Load(), r.last)
 	}
-	return nil
 }
 
 // passOver has a winner that lags change places with the runner-up. Benching it would send the client to a far member.

@@ -25,3 +25,13 @@ The start then takes the height and history from the witness's certificate, so a
 | At once, and any witness that is ahead shows a copy | In a rush, about one loss of power in twenty would make a false copy (estimated). |
 
 Only one write's own time now counts as a hang.
+
+**What it gains by itself.** 4 members and 8 hospitals on four cores of a busy machine, 80 ms apart, with 30 ms for every sync and a linear model a second. Old and new ran in turn, 25 scores each, all checked.
+
+| | from proved to sent, s | median wait, s | slowest, s |
+| --- | --- | --- | --- |
+| five syncs in turn | 0.12, 0.16, 0.16 | 1.61, 1.58, 1.59 | 2.37, 2.25, 2.33 |
+| one, as the task begins | 0.00, 0.00, 0.00 | 1.39, 1.53, 1.52 | 1.95, 2.30, 2.16 |
+
+A sampled proof's coin hides the sync altogether. A report that takes less work than a sync waits for the rest of one, and for any that was under way for an earlier block.
+The witness is begun again at a node's start and at each MiB, which takes five syncs in turn.

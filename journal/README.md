@@ -216,6 +216,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-memo-on-the-ledger](2027-01-09-a-memo-on-the-ledger.md) | how a restored hospital finds that it has forgotten a withdrawal |
 | [a-withdrawal-waits-for-its-memo](2027-01-10-a-withdrawal-waits-for-its-memo.md) | why the command waits for a routine memo, and reports no longer do |
 | [one-sync-before-a-report](2027-01-10-one-sync-before-a-report.md) | why a report carries its own seed, and how the folder and the witness are synced at once |
+| [a-hospital-waits-quietly](2027-01-10-a-hospital-waits-quietly.md) | why a hospital asks for a coin once, and watches consent only while bytes are on its machine |
 | [rollbacks](2027-01-09-rollbacks.md) | a witness off the disk, certificates that anyone may bring, and a halt at a proved fork |
 | [ranges](2027-01-09-ranges.md) | why slopes at the noisy counts let wrong figures through, what replaced them, and the allowance for the grid |
 | [a-teams-best](2027-01-09-a-teams-best.md) | why the rules keep a team's best over each cohort, and ask again for the merits of old scores |

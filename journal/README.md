@@ -73,6 +73,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [noise](2027-01-04-noise.md) | scores that cannot be probed: where to toss the coin, how to size the budget, and two things that the tests found |
 | [training](2027-01-04-training.md) | joint training as a chain of tallies, with differential privacy |
 | [calibrated-training](2027-01-08-calibrated-training.md) | why trained risks were too sure: a clip that is blind to the label, restarts and a ridge, on 26 tables |
+| [one-hospital-widens-the-noise](2027-01-10-one-hospital-widens-the-noise.md) | what intervals and ranks allow for, what that costs a study, and errors that a grid hides |
 
 | the code | |
 | --- | --- |

@@ -1,6 +1,6 @@
 # W20: lies about noise added up in step
 
-**Status:** open. A hospital that lies about its noise cannot aim it, but can widen it, and intervals and ranks do not allow for that.
+**Status:** fixed. Intervals and ranks allow for [one hospital that widens the noise](../2027-01-10-one-hospital-widens-the-noise.md). More than one is a [limit](../../docs/limits.md).
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -17,12 +17,12 @@ The coin gives each hospital signs of its own. That change came before this pass
 `LiesAboutNoiseDoNotAddUpInStep` passed 20 times of 20, and its mark is gone. It failed at ba3a578, by the report that found it, and again in the attempt below.
 
 ## Cost
-None now. A liar can still widen the noise, though not aim it. Each score's words say by how much, and its intervals do not allow for that.
+Figures need more records, most of all in a study with few hospitals.
 
-## What is left
-With one such liar among five hospitals, 41 of 200 intervals of accuracy missed. `score.TestIntervalsCoverThoughAHospitalWidensTheNoise` shows that, and is marked as expected to fail.
+## What was left after the first fix
+With one such liar among five hospitals, 41 of 200 intervals of accuracy missed. `score.TestIntervalsCoverThoughAHospitalWidensTheNoise` shows that without the allowance.
 
-## What was tried
+## What was tried before the allowance
 σ was raised to what some liars could make it. These are 200 scores of 5,000 records at five hospitals, with a stated σ of 35:
 
 | liars allowed for | σ | intervals of accuracy that miss, with 0, 1, 2 and 4 liars | honest scores with an AUROC |

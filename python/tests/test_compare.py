@@ -164,8 +164,10 @@ def test_a_loss_over_classes_and_a_numbers_error(tmp_path: Path, kind: str, nois
         got: Any = result.comparison.loc[name]
         want, low, high = paired(losses[0][among], losses[1][among], greatest)
         assert abs(got.difference - want) < (0.003 if noise == '"off"' else got.high - got.low)
-        # Noise makes a subgroup's interval for the number about seven and a half times as wide.
-        assert 0.95 < (got.high - got.low) / (high - low) < (2 if noise == '"off"' else 8)
+        # Noise makes a subgroup's interval for the number about seven and a half times as wide, and allowing
+        # for one hospital that widens the noise multiplies that.
+        widened = 1 if noise == '"off"' else score.raw["privacy"]["allowed_sigma"] / score.privacy.sigma
+        assert 0.95 < (got.high - got.low) / (high - low) < (2 if noise == '"off"' else 8 * widened)
 
 
 def test_several_labels_with_weights_are_compared_by_their_mean(tmp_path: Path) -> None:

@@ -26,13 +26,14 @@ EXACT, NOISY = '"off"', "{ epsilon = 8, teams = 2, scores_per_team = 10 }"
 either = pytest.mark.parametrize("noise", [EXACT, NOISY], ids=["exact", "noisy"])
 
 
-def scored(up: Consortium, model: Any, output: str) -> tuple[tallyboard.Score, Any]:
+def scored(up: Consortium, model: Any, output: str, ranked: bool = True) -> tuple[tallyboard.Score, Any]:
     """Returns a model's score, and one output of its export on every record. The ledger must pass its audit."""
     team, x = up.teams[0], up.records[FEATURES]
     saved = team.submit(make_pipeline(StandardScaler(), model).fit(x[:200], up.records.label[:200]), wait=False)
     score = team.wait(saved, progress=None)
     assert score.inference_proved and score.inference_checked
-    assert team.leaderboard().loc[(1, 1), "number"] == score.number
+    if ranked:
+        assert team.leaderboard().loc[(1, 1), "number"] == score.number
     _program.output(["audit", "--trust", str(up.running["trust"])])
     exported = onnxruntime.InferenceSession(team.integer_model(saved.model, score))
     return score, exported.run([output], {"features": x.to_numpy("float32")})[0]
@@ -159,13 +160,19 @@ def test_a_check_shows_the_log_loss_of_the_teams_own_model(tmp_path: Path) -> No
         assert up.teams[0].check(model).exact["log_loss"] == pytest.approx(own, abs=1e-5)
 
 
-def test_errors_on_the_terms_of_version_1_are_those_of_the_export_on_the_grid(tmp_path: Path) -> None:
+@pytest.mark.parametrize("spread", [1, 7])
+def test_errors_on_the_terms_of_version_1_are_those_on_the_grid_unless_it_hides_them(
+    tmp_path: Path, spread: int
+) -> None:
     records = patients(2000, 2, 0)
-    records["label"] = (records.age / 5 + np.random.default_rng(1).normal(0, 1, len(records))).clip(0, 30)
+    records["label"] = (records.age / 5 + np.random.default_rng(1).normal(0, spread, len(records))).clip(-10, 40)
     records.head(500).to_csv(tmp_path / "sample.csv", index=False)
-    target = f'{{ label = "label", grid = {list(range(0, 31, 2))}, bins = 8, clipped = true }}'
+    target = f'{{ label = "label", grid = {list(range(-10, 41, 2))}, bins = 8, clipped = true }}'
     with running(tmp_path, records, None, f'sample = "sample.csv"\ntargets = [{target}]', features=FEATURES) as up:
-        score, predicted = scored(up, LinearRegression(), "predictions")
+        score, predicted = scored(up, LinearRegression(), "predictions", ranked=spread > 1)
     assert (predicted % 2 == 0).all()
     want = metrics.mean_absolute_error(2 * (records.label / 2).round(), predicted.astype(float))
-    assert score.metrics["clipped_mae"] == pytest.approx(want, abs=1e-9)
+    if spread == 1:
+        assert "grid is too coarse" in score.raw["metrics"]["left_out"]["clipped_mae"]
+    else:
+        assert score.metrics["clipped_mae"] == pytest.approx(want, abs=1e-9)

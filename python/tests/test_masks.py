@@ -138,7 +138,7 @@ def test_with_noise_no_total_is_published_and_the_audit_agrees_with_the_cost(tmp
 def test_two_models_masks_are_compared_patient_by_patient(tmp_path: Path, noise: str) -> None:
     lower = "tenths = Constant <value = float {0.75}> () x = Mul(scan, tenths) drawn = Cast <to = 7> (x)"
     first, second = map(onnx.parser.parse_model, [MODEL, MODEL.replace("drawn = Cast <to = 7> (scan)", lower)])
-    with running(tmp_path, noise, 100) as (team, records, about):
+    with running(tmp_path, noise, 100 if noise == '"off"' else 700) as (team, records, about):
         score = team.compare(first, second, "trial", receipt=tmp_path / "a.receipt")
         subprocess.run([_program.find(), "audit", "--trust", tmp_path / about["trust"]], check=True)
     shown = [records, records.assign(scan=records.scan * 0.75)]

@@ -684,6 +684,7 @@ def noise_is_as_stated(h):
         tables = score["comparison"]["tables"] if "comparison" in score and score["figures_version"] > 2 else [{}]
         variance = max(variance_of_agreements(h.challenges[score["challenge"]], score, table) for table in tables) + privacy.get("study", 0) / 12
         yield (privacy["kind"] == "noisy") == noisy and math.isclose(privacy["sigma"] ** 2, variance), f"tally {score['tally']} states {privacy}"
+        yield math.isclose(privacy.get("allowed_sigma", privacy["sigma"]), allowed_sigma(score)), f"tally {score['tally']} allows for {privacy}"
     z = np.concatenate([[]] + [noise / spread(h, score) for score, _, noise, doubtful in noisy_scores(h) if not doubtful])
     if len(z) >= 200:
         yield abs(z.mean()) < 6 / math.sqrt(len(z)), f"the mean of {len(z)} draws of noise is {z.mean():.3f} standard deviations"
@@ -768,9 +769,19 @@ def extent_of_proofs(h):
                and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
 
 
+def allowed_sigma(score):
+    """The noise that a score's figures must allow for: from version 4 on, that with one hospital at the ends of its range."""
+    sigma, study = score["privacy"]["sigma"], score["privacy"].get("study", False)
+    if score["figures_version"] < 4 or not sigma:
+        return sigma
+    own = (sigma ** 2 - study / 12) / len(score["hospitals"])
+    end = 14 * math.sqrt(own) if study else 2 * (math.sqrt(1 + 3 * own) - 1)
+    return math.sqrt(sigma ** 2 - own + end ** 2)
+
+
 def deviation_of(score, figure):
     """A rough standard deviation of the noise in an AUROC or a balanced accuracy, and of how many the smallest class is clear of 0."""
-    counts, sigma = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"]), score["privacy"]["sigma"]
+    counts, sigma = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"]), allowed_sigma(score)
     counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it, which takes the noise's mean off too
     rows = counts.sum(1, keepdims=True)
     if figure == "auroc":
@@ -803,7 +814,7 @@ def is_swamped(score, figure):
         return deviation > 0.04 * 5 / 6 or clear_by < 5
     (summed,) = [summed for table in score.get("tables", [score]) for summed in table["signed"].get("sums", [])]
     # The number of patients who remain has noise too, which at most doubles that of a mean.
-    return summed["sigma"] * (2 if "withdrawals" in score else 1) > summed["total"] / 10 - score["records"]
+    return summed["sigma"] * allowed_sigma(score) / score["privacy"]["sigma"] * (2 if "withdrawals" in score else 1) > summed["total"] / 10 - score["records"]
 
 
 @promise("61", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")

@@ -162,7 +162,7 @@ func (c *checkedChallenge) write(w io.Writer) {
 		if slices.ContainsFunc(target.Tables(c.spec.Targets), func(t target.Table) bool { return t.Kind != target.Number }) {
 			fmt.Fprintf(w, "with a prevalence of %.3g, ", f.Prevalence)
 		}
-		fmt.Fprintf(w, "each count has noise of sigma %.1f:\n", f.Sigma)
+		fmt.Fprintf(w, "each count has noise of sigma %.1f. Scores allow for one hospital that widens it to %.1f:\n", f.Sigma, f.AllowedSigma)
 		fmt.Fprint(w, "METRIC\tERROR FROM NOISE\tFROM SAMPLING")
 		if c.Final {
 			fmt.Fprint(w, "\tFROM NOISE IN THE FINAL")

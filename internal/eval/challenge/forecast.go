@@ -35,6 +35,8 @@ type Forecast struct {
 	Population
 	// Sigma is the standard deviation of the noise in each count.
 	Sigma float64 `json:"sigma"`
+	// AllowedSigma is what one hospital could raise that to. Scores allow for it, and so do the errors here.
+	AllowedSigma float64 `json:"allowed_sigma"`
 	// Errors has the figure that the challenge ranks by first.
 	Errors []ExpectedError `json:"errors"`
 	// TooNoisy means that noise adds more than Tolerable to that figure.
@@ -76,7 +78,7 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 		return nil, fmt.Errorf("its losses can be summed over at most %d records; put expected_records = %d in the file, or give them fewer steps", form.MostRecordsInAll(spec, p.Hospitals), p.Records)
 	}
 	width := form.SizeNoise(spec, p.Hospitals).Width
-	f := &Forecast{Population: p, Sigma: width.Sigma(p.Hospitals)}
+	f := &Forecast{Population: p, Sigma: width.Sigma(p.Hospitals), AllowedSigma: metrics.Method{}.AllowedSigma(width, p.Hospitals)}
 	counts, err := typicalCounts(spec, p)
 	if err != nil {
 		return nil, err
@@ -183,5 +185,5 @@ func noiseCaution(spec *wire.ChallengeSpec, records uint64, prevalence float64) 
 	return caution + ` It cannot be changed later: "tallyboard challenge check" gives the error for the records that you expect.`
 }
 
-// UsualHospitals is assumed where an organiser does not say how many there will be. It matters little from 20 up.
+// UsualHospitals is assumed where an organiser does not say how many there will be.
 const UsualHospitals = 20

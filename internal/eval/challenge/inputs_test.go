@@ -134,7 +134,7 @@ func TestARegionsFiguresAreItsPatientsMeans(t *testing.T) {
 		for i, own := range l.NoiseWidths(width) {
 			signed = append(signed, int64(counted[l.NoisedPlaces()[i]])+int64(math.Round(own.Sigma(hospitals)*r.NormFloat64())))
 		}
-		each(lt.Must(metrics.SplitNoisy(l, signed, width, hospitals, patients)), func(figure *float64, within metrics.Interval, want float64) {
+		each(lt.Must(metrics.SplitNoisy(l, signed, width, hospitals, patients, metrics.Method{})), func(figure *float64, within metrics.Interval, want float64) {
 			if figure != nil {
 				given++
 				if want < within[0] || want > within[1] {

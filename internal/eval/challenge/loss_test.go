@@ -46,7 +46,7 @@ func publishedErrors(spec *wire.ChallengeSpec, bins *wire.Bins, truths, predicti
 		for i, place := range l.NoisedPlaces() {
 			signed = append(signed, int64(counted[place])+int64(math.Round(widths[i].Sigma(hospitals)*r.NormFloat64())))
 		}
-		for _, part := range lt.Must(metrics.SplitNoisy(l, signed, width, hospitals, uint64(len(truths)))) {
+		for _, part := range lt.Must(metrics.SplitNoisy(l, signed, width, hospitals, uint64(len(truths)), metrics.Method{})) {
 			figures = append(figures, lt.Must(part[0].Metrics()))
 		}
 		return figures

@@ -3,6 +3,7 @@ package challenge
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 	"testing"
@@ -88,7 +89,11 @@ func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
 		t.Fatal(err)
 	}
 	auroc, accuracy := *f.Errors[0].Noise, *f.Errors[1].Noise
-	if f.TooNoisy || auroc < 0.0016 || auroc > 0.0019 || accuracy < 0.00087 || accuracy > 0.00097 {
+	const widened = 1.13 // by one hospital of 40, where the measurements had none that lied
+	if math.Abs(f.AllowedSigma/f.Sigma-widened) > 0.005 {
+		t.Errorf("it allows for a sigma of %.1f, where that is %.1f", f.AllowedSigma, f.Sigma)
+	}
+	if f.TooNoisy || auroc < 0.0016*widened || auroc > 0.0019*widened || accuracy < 0.00087*widened || accuracy > 0.00097*widened {
 		t.Errorf("the forecast is %.5f in AUROC and %.5f in accuracy", auroc, accuracy)
 	}
 	if len(f.Remedies) != 6 {

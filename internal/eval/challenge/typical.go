@@ -47,12 +47,15 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privacy.Width, hospitals int) metrics.Tables {
 	typical = slices.Clone(typical)
 	for i, c := range typical {
-		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals)}
-		typical[i].Version2 = width == 0 // whose intervals are then of the sample alone, with no allowance for the grid
+		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals), AllowedSigma: c.Method.AllowedSigma(width, hospitals)}
+		if width == 0 { // its intervals are then of the sample alone
+			typical[i].Method = metrics.Method{IgnoresGrid: true, IgnoresUnseen: true, IsLinear: true, IgnoresCaps: true}
+		}
 		if losses := loss.Of(c.Target); losses != nil && (width > 0 || c.Kind == target.Region || target.HasLossOverClasses(c.Target)) && !c.AgainstRest {
-			typical[i].Signed.Sums = c.ExpectedSums(width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts)).Sigma(hospitals))
+			ofSums := width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts))
+			typical[i].Signed.Sums = c.ExpectedSums(ofSums, hospitals)
 			if spec.Noise.GetWithdrawals() > 0 {
-				typical[i].Signed.Remaining = c.ExpectedRemaining(typical[i].Signed.Sums[0].Sigma)
+				typical[i].Signed.Remaining = c.ExpectedRemaining(ofSums, hospitals)
 			}
 		}
 	}

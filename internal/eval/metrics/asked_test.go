@@ -41,7 +41,8 @@ func TestFiguresThatAreAskedForAreCoveredAtAnyNoise(t *testing.T) {
 			seen := newTally()
 			for range 300 {
 				noisy := withNoise(r, counts, sigma)
-				noisy.Signed.Sums = counts.ExpectedSums(sigma * 10_000 / math.Sqrt2)
+				noisy.Signed.Sums = counts.ExpectedSums(0, 0)
+				noisy.Signed.Sums[0].Sigma = sigma * 10_000 / math.Sqrt2
 				noisy.Signed.Sums[0].Total += int64(noisy.Signed.Sums[0].Sigma * r.NormFloat64())
 				if r.IntN(2) == 0 {
 					noisy.Signed.Records = 0 // as in a subgroup

@@ -10,7 +10,7 @@ import (
 func TestNoiseGivesNoBenefitBeyondThePatientsFound(t *testing.T) {
 	bins := &binning.Bins{Edges: []float32{0.5, 0.7, 0.999}, Risks: []float32{0.2, 0.6, 0.8, 1}, Threshold: 0.5, Negative: 1}
 	n := Noisy{Sigma: 7, Matrix: [][]int64{{3000, -15}, {500, 600}}, Histogram: [][]int64{{3000, 5, -10, -10}, {500, 300, 290, 10}}}
-	points := n.curves(bins, false).NetBenefit
+	points := n.curves(bins, Method{}).NetBenefit
 	if len(points) != 3 {
 		t.Fatalf("the curve should lack only its last point: %+v", points)
 	}

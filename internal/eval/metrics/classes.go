@@ -20,7 +20,7 @@ type Class struct {
 func classOf(t *table, c int) Class {
 	side := func(class int) int { return int(one(class == c)) }
 	s := samples{t.merged(side, side), t.merged(side, side)}
-	if t.noise.draws == nil || !t.version2 {
+	if t.noise.draws == nil || !t.method.IgnoresUnseen {
 		padMatrix(s.padded)
 	}
 	m, doubts := compute(map[source]samples{binaryMatrix: s})

@@ -7,7 +7,7 @@ import (
 // The best prediction of a number that ignores the patient. If errors are clipped, it gives up on the far truths, and so is neither their mean nor their median.
 
 func (t *table) seeksBestConstant() bool {
-	return t.target != nil && t.terms.GetLoss().GetClip() > 0 && !t.version2
+	return t.target != nil && t.terms.GetLoss().GetClip() > 0 && !t.method.IgnoresCaps
 }
 
 // centre returns the constant with the least mean squared error. That is the mean of the rows within a clip of it, so it tries each run of rows that can be those.

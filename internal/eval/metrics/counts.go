@@ -30,8 +30,7 @@ type Counts struct {
 	unfitted bool
 	// Signed is set if the counts have noise. Every figure then comes from it.
 	Signed *Noisy
-	// Version2 asks for the intervals and bounds of that version of the figures, which its scores keep, and not for the newest.
-	Version2 bool
+	Method Method
 }
 
 // Split divides a score's decrypted counts into its tables: first for all the records, and then for each subgroup.
@@ -58,7 +57,7 @@ func Split(l counts.Layout, decrypted []uint64) (all [][]Counts, _ error) {
 }
 
 // SplitNoisy is [Split] for counts that have noise of this width from so many hospitals, over so many records in all.
-func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64) (all [][]Counts, _ error) {
+func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64, method Method) (all [][]Counts, _ error) {
 	parts, err := l.SplitNoisy(signed)
 	if err != nil {
 		return nil, err
@@ -68,7 +67,11 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 		for t, part := range tables {
 			own = append(own, Counts{
 				Table: l.Tables[t], Bins: l.Binning[t], unfitted: lacksBins(l), Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram),
-				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: width.Sigma(hospitals), Records: records, Withdrawable: min(l.Withdrawals*uint64(hospitals), records)},
+				Signed: &Noisy{
+					Matrix: part.Matrix, Histogram: part.Histogram, Sigma: width.Sigma(hospitals), AllowedSigma: method.AllowedSigma(width, hospitals),
+					Records: records, Withdrawable: min(l.Withdrawals*uint64(hospitals), records),
+				},
+				Method: method,
 			})
 		}
 		all, records = append(all, own), 0 // a subgroup's size is not public
@@ -80,7 +83,7 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 			first = sum.Table
 		}
 		own := all[sum.Part][first].Signed
-		read := Sum{sum.Figure, signed[len(signed)-len(widths)+i], widths[i].Sigma(hospitals)}
+		read := method.sum(sum.Figure, signed[len(signed)-len(widths)+i], widths[i], hospitals)
 		if sum.Figure == loss.Remaining {
 			own.Remaining = &read
 		} else {
@@ -157,20 +160,20 @@ func (c Counts) samples() map[source]samples {
 			of = c.errorTable
 		}
 		s := samples{of(), of()}
-		if c.Signed == nil || (from == survivalTable && !c.Version2) {
+		if c.Signed == nil || (from == survivalTable && !c.Method.IgnoresUnseen) {
 			pad(s.padded)
 		}
 		return map[source]samples{from: s}
 	}
 	var from map[source]samples
 	if c.Signed != nil {
-		from = c.Signed.samples(c.Bins, !c.Version2)
+		from = c.Signed.samples(c.Bins, !c.Method.IgnoresUnseen)
 	} else {
 		from = exactSamples(c.Matrix, c.Histogram, c.Bins)
 	}
 	for _, s := range from {
 		s.seen.terms, s.padded.terms = c.Target, c.Target
-		s.seen.version2, s.padded.version2 = c.Version2, c.Version2
+		s.seen.method, s.padded.method = c.Method, c.Method
 	}
 	if c.AgainstRest { // the target's own matrix says which class is predicted
 		return map[source]samples{riskHistogram: from[riskHistogram]}
@@ -185,7 +188,7 @@ func (c Counts) values() (t *table) {
 	} else {
 		t = tableOf(c.Histogram, c.Bins)
 	}
-	t.target, t.terms, t.version2 = c.Target, c.Target, c.Version2
+	t.target, t.terms, t.method = c.Target, c.Target, c.Method
 	return t
 }
 
@@ -195,7 +198,7 @@ func (c Counts) Curves() *Curves {
 	case c.Kind != target.Risk:
 		return nil
 	case c.Signed != nil:
-		return c.Signed.curves(c.Bins, c.Version2)
+		return c.Signed.curves(c.Bins, c.Method)
 	}
 	return CurvesOf(c.Histogram, c.Bins)
 }

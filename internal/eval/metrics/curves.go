@@ -131,7 +131,7 @@ func calibration(t *table, reach float64) []CalibrationPoint {
 		sampled := wilson(observed*b.records, b.records)
 		if t.noise.variance > 0 {
 			noise := z * math.Sqrt(t.noise.variance*b.bins*(observed*observed+(1-observed)*(1-observed))) / b.records
-			if !t.version2 {
+			if !t.method.IsLinear {
 				noise *= nearLimit(noise/z, MostNoise)
 			}
 			sampled = Interval{clip(observed-math.Hypot(observed-sampled[0], noise), 0), clip(observed+math.Hypot(sampled[1]-observed, noise), 0)}

@@ -135,7 +135,7 @@ func exactMoments(t target.Table, c counts.Compared, place int, part counts.Part
 func noisyMoments(sums []Sum, place int, steps float64, hospitals int) moments {
 	read := func(i int) float64 { return (float64(sums[3*place+i].Total) + float64(hospitals)/2) / steps }
 	number := sums[len(sums)-1]
-	return moments{float64(number.Total) / steps, read(0), read(1), read(2), number.Sigma / steps, number.Sigma / steps}
+	return moments{float64(number.Total) / steps, read(0), read(1), read(2), number.allowed() / steps, number.allowed() / steps}
 }
 
 // outOf allows for a number of enrolled records that is public. Each that has withdrawn left a half in every sum.
@@ -163,7 +163,7 @@ func (p *PairedTable) addLoss(l counts.Layout, c counts.Compared, m moments) {
 	spread := max(m.squares-float64(n*square(mean)), 0) + m.sigma // which noise may have hidden
 	if c.Figure == "cost" {
 		spread += unseenRecords
-	} else if !p.version2 { // what was added for noise stands for such records too
+	} else if !p.method.IgnoresUnseen { // what was added for noise stands for such records too
 		spread += max(unseenRecords-m.sigma, 0)
 	}
 	student := 1 + 1.21/(n-1) + 2/square(n-1) // its quantile over the normal one
@@ -189,7 +189,7 @@ func (p *PairedTable) addLoss(l counts.Layout, c counts.Compared, m moments) {
 }
 
 // pairedAUROC takes an exact joint table of so many bins for each model. It has DeLong's (1988) variance, or is nil without two records of each class.
-func pairedAUROC(joint [][]uint64, bins int, version2 bool) *paired {
+func pairedAUROC(joint [][]uint64, bins int, method Method) *paired {
 	alone := [2]*table{newTable(2, bins), newTable(2, bins)}
 	for class, cells := range joint {
 		for column, count := range cells {
@@ -210,7 +210,7 @@ func pairedAUROC(joint [][]uint64, bins int, version2 bool) *paired {
 		for column, count := range cells {
 			variance += float64(count) * square(first[column/bins]-second[column%bins]-p.centre) / (n * (n - 1))
 		}
-		if !version2 {
+		if !method.IgnoresUnseen {
 			variance += unseenRecords / (n * n)
 		}
 	}

@@ -21,6 +21,7 @@ type doubt struct {
 	ends                 *Interval // that its interval must hold if it is shown by itself: see [Metric.widened]
 	isFrail, isBrink     bool      // so many times the noise would leave it undefined: see [frail] and [brink]
 	most                 float64   // see [Metric.capOf]
+	isRounded            bool      // see [Counts.doubtRoundedErrors]
 }
 
 // doubtOf takes a formula's value and slope on a table with noise.
@@ -67,11 +68,14 @@ func secondClearest(sums []float64, noiseIn func(int) float64) float64 {
 // withhold leaves a figure out if it is in too much doubt. A figure near that limit is shown only when noise happened to make
 // it look surer, and such noise tends to have moved it too. So from half of the limit on, its interval widens by up to four fifths.
 func (all *Metrics) withhold(m *Metric, d doubt) {
-	if d.deviation == 0 && d.tolerated >= 0 {
-		return
-	}
-	if !(d.deviation <= d.tolerated) {
+	switch {
+	case !(d.deviation <= d.tolerated):
 		all.leaveOut(m, TooNoisy)
+		return
+	case d.isRounded:
+		all.leaveOut(m, tooRounded)
+		return
+	case d.deviation == 0:
 		return
 	}
 	if ends, found := all.Intervals[m.Name]; found {

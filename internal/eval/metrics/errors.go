@@ -29,7 +29,7 @@ func (c Counts) ErrorCounts() (counts []ErrorCount) {
 // errorTable returns the counted errors as a table of one row.
 func (c Counts) errorTable() *table {
 	t := tableOf([][]uint64{c.Errors}, nil)
-	t.errors, t.truths, t.terms, t.version2 = target.ErrorColumns(c.ErrorScale), c.values(), c.Target, c.Version2
+	t.errors, t.truths, t.terms, t.method = target.ErrorColumns(c.ErrorScale), c.values(), c.Target, c.Method
 	return t
 }
 

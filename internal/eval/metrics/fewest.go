@@ -57,7 +57,7 @@ func (t *table) overstated(sums []float64, drawsIn func(int) float64) float64 {
 // leastVariance returns that of a number's truths, less what noise can have added.
 func (t *table) leastVariance() float64 {
 	spread, slope := variance(t)
-	if t.version2 {
+	if t.method.BoundsTrustCounts {
 		return spread
 	}
 	return max(spread-float64(swampedWithin*math.Sqrt(t.noiseVariance(slope))), 0)

@@ -7,12 +7,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
-// The table of a time or a number has each truth only to the nearest value of a grid. From version 3 on, the intervals
+// The table of a time or a number has each truth only to the nearest value of a grid. The intervals
 // of the figures that read those rows allow for what the truths really were.
 
 const (
-	tooCoarse = "the challenge's grid is too coarse for the spread of the truths"
-	// mostRounding is the most by which rounding the truths may be expected to move an R² that is shown.
+	tooCoarse  = "the challenge's grid is too coarse for the spread of the truths"
+	tooRounded = "the challenge's grid is too coarse to show so small an error"
+	// mostRounding is the most by which rounding the truths may be expected to move an R² that is shown, or an error as a share of itself.
 	mostRounding = 0.02
 	// leastOfVariance is the share of the truths' variance that must be certain, however they were rounded.
 	leastOfVariance = 0.1
@@ -37,6 +38,40 @@ func (c Counts) allowForGrid(m *Metrics) {
 	if metric := Find(c.Figure("r2")); *metric.field(m) != nil {
 		c.allowInR2(m, metric, ofSquares)
 	}
+}
+
+// doubtRoundedErrors is for a number of which hospitals enrolled only the grid's nearest values. A prediction in the truth's own row then counts
+// as no error at all, so a good model's errors are too low. It adds a doubt to each that would move by over [mostRounding] of itself
+// if the truths were spread evenly over their rows, or with noise by over [mostNoiseShare].
+func (c Counts) doubtRoundedErrors(m *Metrics, doubts map[string]doubt) map[string]doubt {
+	if c.Kind != target.Number || !target.IsOnGrid(c.Target) {
+		return doubts
+	}
+	t, most := c.values(), mostRounding
+	if c.Signed != nil {
+		most = mostNoiseShare
+	}
+	for name, of := range map[string]func(float64) float64{c.Figure("mae"): math.Abs, c.Figure("rmse"): square} {
+		if figure := m.Named(name); figure != nil && math.Abs(Find(name).finish(t.meanOverRows(of))-*figure) > most**figure {
+			d := doubts[name]
+			d.isRounded = true
+			doubts = with(doubts, name, d)
+		}
+	}
+	return doubts
+}
+
+// meanOverRows returns the mean loss of each bin's prediction, if each row's truths are spread evenly over it.
+func (t *table) meanOverRows(of func(miss float64) float64) float64 {
+	const parts = 8
+	mean, _ := t.mean(func(row, bin int) (sum float64) {
+		low, high := t.recordedRange(row)
+		for part := 0.5; part < parts; part++ {
+			sum += of(loss.Clipped(t.terms, t.risk(bin)-low-float64((high-low)*part)/parts))
+		}
+		return sum / parts
+	})
+	return mean
 }
 
 // onExactTimes allows for the pairs within one interval of time, which the grid does not compare. The model may order them in any way from chance to

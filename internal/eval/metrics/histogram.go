@@ -83,7 +83,7 @@ func tiedPrecisions(found, flagged, positives, records float64) precisionSum {
 // enclosePrecision puts a bin's positive records last and apart, and then first and tied.
 func enclosePrecision(t *table) (Interval, bool) {
 	if t.noise.variance > 0 {
-		return encloseNoisyPrecision(t), !t.version2
+		return encloseNoisyPrecision(t), !t.method.IsLinear
 	}
 	var worst, best, found, flagged float64
 	for bin, records := range slices.Backward(t.columns) {

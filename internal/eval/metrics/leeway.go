@@ -73,13 +73,13 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 	}
 	bounds, leeway := t.numberLeeway, map[string]float64{}
 	switch {
-	case t.HasClasses() && t.Version2:
+	case t.HasClasses() && t.Method.BoundsTrustCounts:
 		return t.withAskedLeeway(t.rough.Leeway(t.Matrix, most), most)
 	case t.HasClasses():
 		return t.withAskedLeeway(t.rough.leewayOn(sizesOf(t.truths(), t.fewestRecords(false)), most), most)
 	case t.Kind == target.Survival:
 		bounds = survivalLeeway
-	case t.Loss != nil || (!t.Version2 && (t.Errors != nil || t.Signed != nil)):
+	case t.Loss != nil || (!t.Method.BoundsTrustCounts && (t.Errors != nil || t.Signed != nil)):
 		bounds = t.errorLeeway
 	}
 	for name, bound := range bounds(t.values(), float64(most[0])) {
@@ -97,7 +97,7 @@ func (t *Scored) withAskedLeeway(leeway map[string]float64, most []uint64) map[s
 	truths, bounds := t.truths(), map[string]float64{}
 	shareOf := func(moved uint64, records float64) float64 { return min(float64(moved)/max(records, 1), 1) }
 	sizes, inSums := sizesOf(truths, t.fewestRecords(false)), t.fewestRecords(true)
-	if t.Version2 {
+	if t.Method.BoundsTrustCounts {
 		sizes, inSums = classSizes{actual: truths.rows, records: truths.total}, truths.total
 	}
 	share := shareOf(slices.Max(most), sizes.records)
@@ -111,7 +111,7 @@ func (t *Scored) withAskedLeeway(leeway map[string]float64, most []uint64) map[s
 		seen, _ := truths.mean(squaredDistance)
 		byChance, _, _ := truths.distanceByChance()
 		change := share * squaredDistance(0, t.Rows-1)
-		if !t.Version2 {
+		if !t.Method.BoundsTrustCounts {
 			change *= truths.overstated(truths.rows, truths.drawsInRow)
 		}
 		bounds["quadratic_kappa"] = min((math.Abs(seen)+change)/max(byChance-change, 0)-math.Abs(seen)/byChance, 2)
@@ -142,7 +142,7 @@ func survivalLeeway(t *table, moved float64) map[string]float64 {
 	for row := range t.rows {
 		most = max(most, r.belowSlope(row, 0))
 	}
-	if !t.version2 { // noise can have added to all the pairs, and taken as great a share of that record's
+	if !t.method.BoundsTrustCounts { // noise can have added to all the pairs, and taken as great a share of that record's
 		most /= square(max(1-float64(swampedWithin*math.Sqrt(t.noiseVariance(r.belowSlope))), 0))
 	}
 	return map[string]float64{"c_index": clip(moved*most, 0)}
@@ -156,16 +156,16 @@ func (t *Scored) errorLeeway(truths *table, moved float64) map[string]float64 {
 		return nil
 	}
 	most, records, seen := t.greatestError(), truths.inAll(), square(*rmse)
-	if !t.Version2 {
+	if !t.Method.BoundsTrustCounts {
 		records = t.fewestRecords(true)
 	}
 	change := min(moved/records, 1) * most
 	squares := float64(change * most)
-	if !t.Version2 && t.Signed != nil { // a root changes most where it is least
+	if !t.Method.BoundsTrustCounts && t.Signed != nil { // a root changes most where it is least
 		seen = max(seen-float64(2*swampedWithin*t.doubts[t.Figure("rmse")].deviation**rmse), squares)
 	}
 	r2 := squares / truths.leastVariance()
-	if ends := t.rough.Intervals[t.Figure("r2")]; !t.Version2 && t.Errors != nil && ends[0] <= r2 { // near 0, it also rests on the bins: see [Counts.allowInR2]
+	if ends := t.rough.Intervals[t.Figure("r2")]; !t.Method.BoundsTrustCounts && t.Errors != nil && ends[0] <= r2 { // near 0, it also rests on the bins: see [Counts.allowInR2]
 		r2 += ends[1] - ends[0]
 	}
 	return map[string]float64{"mae": change, "mean_error": 2 * change, "r2": r2, "rmse": changeOfRoot(seen, squares)}
@@ -187,7 +187,7 @@ func changeOfRoot(seen, change float64) float64 {
 	return max(root(seen+change)-root(seen), root(seen)-root(seen-change))
 }
 
-// numberLeeway is for exact counts on a grid of version 1, and in version 2 for any errors without a loss.
+// numberLeeway is for exact counts of a number that was enrolled on a grid, and with [Method.BoundsTrustCounts] for any errors without a loss.
 // It moves each misreported record between the predictions that are best and worst for its truth.
 // For the squared error, that is worth most in the outer rows, so it takes the records of those first.
 func (c Counts) numberLeeway(t *table, moved float64) map[string]float64 {

@@ -78,7 +78,7 @@ func padNumber(t *table) {
 		}
 	}
 	t.add(row, bin, 1)
-	if !t.version2 { // a few dozen records lack more of the tail
+	if !t.method.IgnoresUnseen { // a few dozen records lack more of the tail
 		t.add(row, bin, 4*min(fewRecords/t.total, 1))
 	}
 }
@@ -186,7 +186,7 @@ func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 	}
 	within := func(value float64) float64 { return min(max(value, t.truth(0)), t.truth(len(counts)-1)) }
 	ends := Interval{p.Observed - reach, p.Observed + reach}
-	for row := 0; row < len(counts) && !t.version2; row++ { // each truth may be at either end of its row
+	for row := 0; row < len(counts) && !t.method.IgnoresGrid; row++ { // each truth may be at either end of its row
 		low, high := t.truthRange(row)
 		ends = Interval{ends[0] + float64(counts[row]*(low-t.truth(row)))/records, ends[1] + float64(counts[row]*(high-t.truth(row)))/records}
 	}

@@ -32,12 +32,12 @@ func (t *table) pointAt(rate float64) (p operatingPoint) {
 	return p
 }
 
-// sensitivityAtSpecificity is undefined in version 2 if noise hides how steep the curve is there.
+// sensitivityAtSpecificity is undefined in a linear method if noise hides how steep the curve is there.
 func sensitivityAtSpecificity(t *table) (float64, slope) {
 	rate := 1 - t.terms.AtSpecificity
 	p := t.pointAt(rate)
 	value, steepness := p.found/t.inRow(1), t.cells[1][p.bin]/t.divisor(t.cells[0][p.bin], 1)
-	if !t.version2 && t.cells[0][p.bin] > 0 {
+	if !t.method.IsLinear && t.cells[0][p.bin] > 0 {
 		steepness = t.cells[1][p.bin] / t.cells[0][p.bin]
 	}
 	if math.IsNaN(steepness + t.inRow(0)) {
@@ -81,7 +81,7 @@ func (t *table) operatingLeeway(ofNegatives, ofPositives float64) (sensitivity, 
 	rate := 1 - t.terms.AtSpecificity
 	at := func(rate float64) float64 { return one(rate > 0) * t.pointAt(clip(rate, 0)).found / t.rows[1] }
 	sensitivity = max(at(rate+ofNegatives)-at(rate), at(rate)-at(rate-ofNegatives)) + ofPositives
-	if ofNoise := swampedWithin * math.Sqrt(t.noise.variance*t.drawsInRow(0)); !t.version2 && ofNoise > 0 { // the true point may be on any stretch of the curve that noise can reach
+	if ofNoise := swampedWithin * math.Sqrt(t.noise.variance*t.drawsInRow(0)); !t.method.BoundsTrustCounts && ofNoise > 0 { // the true point may be on any stretch of the curve that noise can reach
 		shift := ofNegatives + ofNoise/t.rows[0]
 		sensitivity = max(sensitivity, at(rate+shift)-at(rate-shift)+ofPositives+ofNoise/t.rows[1])
 	}

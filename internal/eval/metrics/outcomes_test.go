@@ -376,7 +376,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 				for range 1000 {
 					counts := withNoise(r, c.records(r, size.records).countIn(like), size.sigma)
 					for version, seen := range inVersion {
-						counts.Version2 = version == 2
+						counts.Method = MethodOf(uint32(version))
 						onGrid, _ := compute(counts.samples())
 						seen.add(onGrid, truth)
 					}

@@ -43,8 +43,11 @@ func Score(counts ...Counts) (Tables, error) {
 			}
 			c.addSums(&rough, doubts)
 		}
-		if !c.Version2 {
+		if !c.Method.IgnoresGrid {
 			c.allowForGrid(&rough)
+		}
+		if !c.Method.ShowsRoundedErrors {
+			doubts = c.doubtRoundedErrors(&rough, doubts)
 		}
 		tables[i] = Scored{c, rough.withheld(doubts), c.survivalCurves(), c.observedPoints(), rough, doubts}
 	}
@@ -192,13 +195,14 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 		if name == "calibration_error" { // its noise is a bias, which does not average out
 			mean.deviation = max(mean.deviation, d.deviation)
 		}
+		mean.isRounded = mean.isRounded || d.isRounded
 		mean.pooled, mean.most = mean.pooled+float64(s.weight*d.pooled), mean.most+float64(s.weight*d.most)
 	}
 	mean.deviation = max(mean.deviation, mean.pooled)
 	if len(shares) == 1 {
 		mean.ends = shares[0].doubts[name].ends
 	}
-	if len(shares) < 2 || shares[0].Signed == nil || shares[0].Version2 || !Find(name).hasCorners {
+	if len(shares) < 2 || shares[0].Signed == nil || shares[0].Method.IsLinear || !Find(name).hasCorners {
 		return mean
 	}
 	// Beside a corner, noise moves a figure mostly one way, so it does not average out either.

@@ -18,7 +18,7 @@ type Difference struct {
 	First   *float64 `json:"first"`
 	Second  *float64 `json:"second"`
 	LeftOut string   `json:"left_out,omitempty"`
-	// Each has an interval of its own from version 3 on.
+	// Each has an interval of its own, unless its method [Method.IsLinear].
 	FirstInterval  Interval `json:"first_interval,omitzero"`
 	SecondInterval Interval `json:"second_interval,omitzero"`
 	// Difference is the first less the second. Its interval allows for their being paired, and includes any noise.
@@ -59,7 +59,7 @@ type PairedTable struct {
 	CouldMove map[string]float64 `json:"could_move,omitempty"`
 	Errata    Errata             `json:"-"`
 
-	version2  bool      // as in [Counts]
+	method    Method
 	byClass   [][]int64 // the agreements of its target
 	table     target.Table
 	records   float64
@@ -72,7 +72,7 @@ type paired struct {
 	onlyDifference        bool
 	// These are the standard deviations that the sample and the noise give it, and the most that rounding can have moved it.
 	sampling, noise, rounding float64
-	// farNoise takes the place of noise from version 3 on. It allows for noise having inflated the number of records: see [quotient] and [frailty].
+	// farNoise takes the place of noise, unless the method is linear. It allows for noise having inflated the number of records: see [quotient] and [frailty].
 	farNoise float64
 	// each is the same for either model's own figure, with the most noise at which that is shown. Only its frailNoise includes [frailty].
 	each [2]struct{ sampling, noise, farNoise, frailNoise, tolerated float64 }
@@ -80,11 +80,11 @@ type paired struct {
 	perRecord, span float64
 }
 
-// Compare reads the exact counts of a pair: for all the records, and then for each subgroup. For version2, see [Counts].
-func Compare(l counts.Layout, decrypted []uint64, version2 bool) (all []*Comparison, _ error) {
+// Compare reads the exact counts of a pair: for all the records, and then for each subgroup.
+func Compare(l counts.Layout, decrypted []uint64, method Method) (all []*Comparison, _ error) {
 	parts, err := l.Split(decrypted)
 	for _, part := range parts {
-		all = append(all, compare(l, version2, func(t int, p *PairedTable) {
+		all = append(all, compare(l, method, func(t int, p *PairedTable) {
 			for _, row := range part[t].Matrix {
 				p.Agreement = append(p.Agreement, []int64{int64(row[0]), int64(row[1]), int64(row[2]), int64(row[3])})
 			}
@@ -95,7 +95,7 @@ func Compare(l counts.Layout, decrypted []uint64, version2 bool) (all []*Compari
 			if p.table.Alone.Kind == target.Risk {
 				p.estimates["auroc"] = nil
 				if !lacksBins(l) {
-					p.estimates["auroc"] = pairedAUROC(part[t].Histogram, p.table.Alone.Columns, version2)
+					p.estimates["auroc"] = pairedAUROC(part[t].Histogram, p.table.Alone.Columns, method)
 				}
 			}
 		}))
@@ -104,21 +104,21 @@ func Compare(l counts.Layout, decrypted []uint64, version2 bool) (all []*Compari
 }
 
 // CompareNoisy is to [Compare] what [SplitNoisy] is to [Split].
-func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64, version2 bool) (all []*Comparison, _ error) {
+func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64, method Method) (all []*Comparison, _ error) {
 	widths, sums := l.NoiseWidths(width), l.Sums()
 	if len(signed) != len(widths) {
 		return nil, fmt.Errorf("a pair in this challenge has %d counts with noise, not %d", len(widths), len(signed))
 	}
 	for part := range 1 + l.Subgroups() {
-		all = append(all, compare(l, version2, func(t int, p *PairedTable) {
+		all = append(all, compare(l, method, func(t int, p *PairedTable) {
 			if from, to := l.NoisedAgreements(part, t); from < to {
 				p.Agreement = slices.Collect(slices.Chunk(signed[from:to], counts.Agreements))
-				p.addClasses(square(widths[from].Sigma(hospitals)))
+				p.addClasses(square(max(widths[from].Sigma(hospitals), method.AllowedSigma(widths[from], hospitals))))
 			}
 			var steps uint64
 			for i, sum := range sums {
 				if place := len(signed) - len(sums) + i; sum.Part == part && sum.Table == t {
-					p.Sums, steps = append(p.Sums, Sum{sum.Figure, signed[place], widths[place].Sigma(hospitals)}), sum.Steps
+					p.Sums, steps = append(p.Sums, method.sum(sum.Figure, signed[place], widths[place], hospitals)), sum.Steps
 				}
 			}
 			for i, c := range l.Compared(t) {
@@ -134,13 +134,13 @@ func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospital
 }
 
 // compare has each table filled in, and then takes the means.
-func compare(l counts.Layout, version2 bool, fill func(table int, p *PairedTable)) *Comparison {
+func compare(l counts.Layout, method Method, fill func(table int, p *PairedTable)) *Comparison {
 	c := new(Comparison)
 	for t, table := range l.Tables {
 		if table.Kind == target.Idle {
 			continue
 		}
-		p := PairedTable{Name: table.Name(), version2: version2, table: table, estimates: map[string]*paired{}}
+		p := PairedTable{Name: table.Name(), method: method, table: table, estimates: map[string]*paired{}}
 		place := slices.IndexFunc(c.Tables, func(other PairedTable) bool { return other.table.Of == table.Of })
 		if place >= 0 {
 			p.byClass = c.Tables[place].Agreement
@@ -170,7 +170,7 @@ func comparedOver(tables ...PairedTable) Compared {
 		case mean == nil:
 			c.LeftOut = append(c.LeftOut, m.Name)
 		default:
-			c.Differences = append(c.Differences, mean.shown(m, own[0].version2))
+			c.Differences = append(c.Differences, mean.shown(m, own[0].method))
 		}
 	}
 	return c
@@ -207,23 +207,23 @@ func (p *paired) add(q *paired, weight float64) {
 	}
 }
 
-func (p *paired) shown(m Metric, version2 bool) Difference {
+func (p *paired) shown(m Metric, method Method) Difference {
 	most := m.clip(math.Inf(1))
 	if m.Name == "brier" && p.onlyDifference {
 		most = loss.MostBrierOverClasses
 	}
 	within := func(x float64) float64 { return min(max(x, -most), most) }
 	noise := p.noise
-	if !version2 {
+	if !method.IsLinear {
 		noise = max(noise, p.farNoise)
 	}
 	reach := float64(z*math.Sqrt(square(p.sampling)+square(noise))) + p.rounding
 	d := Difference{Metric: m.Name, Difference: within(p.first - p.second), perRecord: p.perRecord, span: p.span}
-	capped := m.capOf(p.span, version2)
+	capped := m.capOf(p.span, method)
 	d.Interval = Interval{min(within(p.centre-reach), d.Difference), max(within(p.centre+reach), d.Difference)}.withinCap(capped, d.Difference)
 	var nearness float64 // to being left out, of the model that is nearer
 	for _, own := range p.each {
-		if own.noise > 0 && !version2 {
+		if own.noise > 0 && !method.IsLinear {
 			nearness = max(nearness, own.noise/max(own.tolerated, 0))
 		}
 	}
@@ -239,17 +239,17 @@ func (p *paired) shown(m Metric, version2 bool) Difference {
 		reach := float64(z*math.Sqrt(square(own.sampling)+square(max(own.farNoise*nearLimit(nearness, 1), own.frailNoise)))) + p.rounding
 		return m.around(value, reach, reach).withinCap(capped, value)
 	}
-	if !version2 {
+	if !method.IsLinear {
 		d.FirstInterval, d.SecondInterval = around(*d.First, 0), around(*d.Second, 1)
 	}
 	return d
 }
 
 // Leeway returns, by name, how far so many records could move each difference, whether they are misreported or missing: in each table,
-// and in the whole. Each model's own figure could move by half of that. Version 2 gives no such bounds.
+// and in the whole. Each model's own figure could move by half of that.
 func (c *Comparison) Leeway(records uint64) (each []map[string]float64, overall map[string]float64) {
 	of := func(compared Compared) (leeway map[string]float64) {
-		for i := 0; i < len(compared.Differences) && !c.Tables[0].version2; i++ {
+		for i := 0; i < len(compared.Differences) && !c.Tables[0].method.BoundsTrustCounts; i++ {
 			d := compared.Differences[i]
 			leeway = with(leeway, d.Metric, 2*min(float64(records)*d.perRecord, d.span))
 		}

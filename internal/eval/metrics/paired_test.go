@@ -74,11 +74,11 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several seconds")
 	}
-	t.Run("version 2", func(t *testing.T) { requirePairedLossesCover(t, true) })
-	t.Run("version 3", func(t *testing.T) { requirePairedLossesCover(t, false) })
+	t.Run("version 2", func(t *testing.T) { requirePairedLossesCover(t, MethodOf(2)) })
+	t.Run("version 3", func(t *testing.T) { requirePairedLossesCover(t, MethodOf(3)) })
 }
 
-func requirePairedLossesCover(t *testing.T, version2 bool) {
+func requirePairedLossesCover(t *testing.T, method Method) {
 	t.Parallel()
 	const draws = 600
 	r, bins := rand.New(rand.NewPCG(7, 8)), binning.Between(0.05, 0.1, 0.2, 0.35, 0.5, 0.7, 0.9)
@@ -90,7 +90,7 @@ func requirePairedLossesCover(t *testing.T, version2 bool) {
 			kinds[i], outcomes[i] = int(one(r.Float32() < bins.Risks[bin])), uint16(8*bin+min(max(bin+r.IntN(3)-1, 0), 7))
 		}
 		if spec.Noise == nil {
-			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes)), version2))[0]
+			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes)), method))[0]
 		}
 		l.Withdrawn = r.Perm(int(l.Withdrawals))
 		width, signed := form.SizeNoise(spec, 5).Width, []int64{}
@@ -98,7 +98,7 @@ func requirePairedLossesCover(t *testing.T, version2 bool) {
 		for i, count := range l.Remaining(must(l.CountOutcomes(kinds, outcomes))) {
 			signed = append(signed, int64(count)+int64(math.Round(widths[i].Sigma(1)*r.NormFloat64())))
 		}
-		return must(CompareNoisy(l, signed, width, 1, uint64(records), version2))[0]
+		return must(CompareNoisy(l, signed, width, 1, uint64(records), method))[0]
 	}
 	for _, terms := range []*wire.Loss{nil, {Rule: wire.Loss_RULE_LOG_LOSS, Clip: 0.001, Weights: []float64{1, 3}, Steps: 1000, Parts: 9}, {Rule: wire.Loss_RULE_COST, Weights: []float64{0, 1, 5, 0}, Steps: 1000, Parts: 1}} {
 		spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, 8)}, MinHospitals: 5}

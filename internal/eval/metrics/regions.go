@@ -14,8 +14,8 @@ func hasTolerances(t *wire.Target) bool { return len(t.Mask.GetTolerances()) > 0
 func hasCap(t *wire.Target) bool        { return t.Mask.GetHd95Cap() > 0 }
 
 // capOf takes the greatest loss of a record, and returns it if the metric's intervals end there. Otherwise it returns 0.
-func (m Metric) capOf(most float64, version2 bool) float64 {
-	return most * one(m.Name == loss.HD95 && !version2)
+func (m Metric) capOf(most float64, method Method) float64 {
+	return most * one(m.Name == loss.HD95 && !method.IgnoresCaps)
 }
 
 // withinCap cuts the interval of a figure or a difference off at a cap, unless that is 0. Noise can put the figure itself past it.

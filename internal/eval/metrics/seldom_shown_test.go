@@ -75,7 +75,7 @@ const subgroupRecords, trueHD95 = 100_000, 2
 func hd95OfSubgroup(sigma float64, noisy jitter) Interval {
 	const steps = 1000
 	mask := &wire.Target{Mask: &wire.Mask{Regions: []*wire.Region{{}}, Hd95Cap: 10 * trueHD95}, Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: steps}}
-	signed := &Noisy{Histogram: jittered(noisy, []int64{subgroupRecords}), Sigma: sigma, Sums: []Sum{{"dice", subgroupRecords * steps / 2, 1}, {"hd95", subgroupRecords * steps / 10, 1}}}
+	signed := &Noisy{Histogram: jittered(noisy, []int64{subgroupRecords}), Sigma: sigma, Sums: []Sum{{"dice", subgroupRecords * steps / 2, 1, 0}, {"hd95", subgroupRecords * steps / 10, 1, 0}}}
 	return must(Counts{Table: target.Tables([]*wire.Target{mask})[0], Signed: signed}.Metrics()).Intervals["hd95"]
 }
 

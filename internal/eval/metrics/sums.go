@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -14,10 +15,14 @@ import (
 
 // A Sum is the total of one loss's integers over the records, with any noise.
 type Sum struct {
-	Figure string  `json:"figure"`
-	Total  int64   `json:"total"`
-	Sigma  float64 `json:"sigma"`
+	Figure string `json:"figure"`
+	Total  int64  `json:"total"`
+	// These are as in [Noisy].
+	Sigma        float64 `json:"sigma"`
+	AllowedSigma float64 `json:"allowed_sigma,omitempty"`
 }
+
+func (s Sum) allowed() float64 { return max(s.Sigma, s.AllowedSigma) }
 
 // columnShare is how far the error that stands for a column of errors can be from any other in it, as a share of itself.
 const columnShare = 0.02
@@ -98,7 +103,7 @@ func (n *Noisy) divisorOf(t *table, each uint64) divisor {
 	if n == nil || n.Remaining == nil {
 		return divisor{records: t.inAll(), variance: t.noiseVariance(func(int, int) float64 { return 1 })} // a subgroup's number has noise too
 	}
-	records, deviation := float64(n.Remaining.Total)/float64(each), n.Remaining.Sigma/float64(each)
+	records, deviation := float64(n.Remaining.Total)/float64(each), n.Remaining.allowed()/float64(each)
 	if records <= swampedWithin*deviation {
 		records = math.NaN()
 	}
@@ -113,8 +118,8 @@ func (d divisor) mean(l loss.Loss, sum Sum) estimate {
 	}
 	steps := (float64(sum.Total) - float64(blank*d.missing)) / d.records
 	return estimate{
-		l.Least + float64(stepOf(l)*steps), stepOf(l) / d.records * math.Sqrt(square(sum.Sigma)+float64(d.variance*square(steps-blank))),
-		quotient{stepOf(l) * sum.Sigma / d.records, math.Sqrt(d.variance) / d.records, l.Least + float64(stepOf(l)*blank)},
+		l.Least + float64(stepOf(l)*steps), stepOf(l) / d.records * math.Sqrt(square(sum.allowed())+float64(d.variance*square(steps-blank))),
+		quotient{stepOf(l) * sum.allowed() / d.records, math.Sqrt(d.variance) / d.records, l.Least + float64(stepOf(l)*blank)},
 	}
 }
 
@@ -131,7 +136,7 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 		variance := mostVariance(l, estimates)
 		if c.spread != nil {
 			// A few dozen records may well lack the rare one with the greatest loss.
-			unseen := one(!c.Version2) * square(l.Most-e.mean) * min(1, fewRecords/records) / records
+			unseen := one(!c.Method.IgnoresUnseen) * square(l.Most-e.mean) * min(1, fewRecords/records) / records
 			variance = min(variance, square(*c.spread)+unseen)
 		}
 		switch {
@@ -145,12 +150,12 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 			below, above := c.rounding(l, estimates)
 			reach, ofNoise := float64(z*math.Sqrt(square(e.deviation)+variance/records)), float64(z*e.deviation)
 			m.set(metric, e.mean, reach+below, reach+above)
-			most := metric.capOf(l.Most, c.Version2)
+			most := metric.capOf(l.Most, c.Method)
 			m.endAt(metric, most)
 			if c.Signed != nil {
 				d := metric.doubtOfSum(t, e, stepOf(l))
 				d.most = most
-				if !c.Version2 {
+				if !c.Method.IsLinear {
 					d.isFrail, d.isBrink = frail*swampedWithin*e.noise.ofRecords >= 1, brink*swampedWithin*e.noise.ofRecords >= 1
 					far, ofSample := e.noise.reach(e.mean, d.allowance(0)), float64(z*math.Sqrt(variance/records))
 					d.ends = new(metric.around(e.mean, math.Sqrt(square(far[0])+square(ofSample))+below, math.Sqrt(square(far[1])+square(ofSample))+above))
@@ -175,8 +180,8 @@ func (c Counts) ofRemaining() loss.Loss {
 }
 
 // ExpectedRemaining goes with [Counts.ExpectedSums] where patients may withdraw, and none has.
-func (c Counts) ExpectedRemaining(sigma float64) *Sum {
-	return &Sum{loss.Remaining, int64(c.Signed.Records * c.ofRemaining().Steps), sigma}
+func (c Counts) ExpectedRemaining(width privacy.Width, hospitals int) *Sum {
+	return new(c.Method.sum(loss.Remaining, int64(c.Signed.Records*c.ofRemaining().Steps), width, hospitals))
 }
 
 func stepOf(l loss.Loss) float64 { return (l.Most - l.Least) / float64(l.Steps) }
@@ -255,23 +260,23 @@ func (m *Metrics) addSummedR2(t *table, squares estimate, doubts map[string]doub
 	doubts[metric.Name] = metric.tolerating(t, 1-share, math.Sqrt(square(squares.deviation)+float64(square(share)*ofSpread))/spread)
 }
 
-// ExpectedSums returns the sums that would go with a table which has no noise yet, if each had noise with the standard deviation given. It is for forecasts.
-func (c Counts) ExpectedSums(sigma float64) (sums []Sum) {
+// ExpectedSums returns the sums that would go with a table which has no noise yet, if each had noise of this width. It is for forecasts.
+func (c Counts) ExpectedSums(width privacy.Width, hospitals int) (sums []Sum) {
 	from := c.samples()
 	for _, l := range loss.Of(c.Target) {
 		if c.Kind == target.Region {
-			sums = append(sums, Sum{l.Figure, int64(typicalShare(l) * float64(l.Steps) * c.values().total), sigma})
+			sums = append(sums, c.Method.sum(l.Figure, int64(typicalShare(l)*float64(l.Steps)*c.values().total), width, hospitals))
 			continue
 		}
 		if target.HasLossOverClasses(c.Target) {
 			t := c.truths()
-			sums = append(sums, Sum{l.Figure, int64(typicalOfBlind * t.blindLossOverClasses() / stepOf(l) * t.total), sigma})
+			sums = append(sums, c.Method.sum(l.Figure, int64(typicalOfBlind*t.blindLossOverClasses()/stepOf(l)*t.total), width, hospitals))
 			continue
 		}
 		metric := Find(l.Figure)
 		t := from[metric.source].seen
 		mean, _ := metric.formula(t)
-		sums = append(sums, Sum{l.Figure, int64((mean - l.Least) / (l.Most - l.Least) * float64(l.Steps) * t.total), sigma})
+		sums = append(sums, c.Method.sum(l.Figure, int64((mean-l.Least)/(l.Most-l.Least)*float64(l.Steps)*t.total), width, hospitals))
 	}
 	return sums
 }

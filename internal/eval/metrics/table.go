@@ -19,8 +19,8 @@ type table struct {
 	target        *wire.Target  // of a time or a number
 	terms         *wire.Target  // of any kind, for the figures that it asks for
 	noise         noise
-	pooled        int  // how many of its highest bins join the one below for a precision, whatever its noise
-	version2      bool // as in [Counts]
+	pooled        int // how many of its highest bins join the one below for a precision, whatever its noise
+	method        Method
 	// A number's table of errors has these in place of bins and a target.
 	errors []target.ErrorColumn
 	truths *table

@@ -27,21 +27,21 @@ func (tables Tables) LeewayOfMissing(records uint64) (each []map[string]float64,
 func (t *Scored) leewayOfMissing(records uint64) map[string]float64 {
 	leeway := t.Leeway([]uint64{2 * records})
 	for name, bound := range t.Leeway([]uint64{records}) {
-		if ofShares[name] || (name == "clipped_rmse" && !t.Version2) {
+		if ofShares[name] || (name == "clipped_rmse" && !t.Method.BoundsTrustCounts) {
 			leeway[name] = bound
 		}
 	}
 	switch {
-	case t.Version2 && t.hasSums() && t.Signed.Records > 0:
+	case t.Method.BoundsTrustCounts && t.hasSums() && t.Signed.Records > 0:
 		t.addLeewayOfSums(leeway, min(float64(records)/float64(max(t.Signed.Records-t.Signed.Withdrawable, 1)), 1))
-	case !t.Version2 && t.Kind == target.Region:
+	case !t.Method.BoundsTrustCounts && t.Kind == target.Region:
 		t.addLeewayOfSums(leeway, min(float64(records)/t.fewestRecords(true), 1))
 	}
 	if bound, found := leeway["clipped_r2"]; found && t.Kind == target.Number {
 		// A missing record also changes the spread of the truths, by its own distance and by moving their mean.
 		truths := t.values()
 		spread, inAll := truths.leastVariance(), truths.total
-		if !t.Version2 {
+		if !t.Method.BoundsTrustCounts {
 			inAll = t.fewestRecords(false)
 		}
 		span := float64(t.Grid[len(t.Grid)-1] - t.Grid[0])

@@ -304,7 +304,7 @@ func scoreEveryKind(t *testing.T, study bool) {
 	}{
 		{"labels", `labels = ["edema", "effusion"]` + "\n" + `classes = ["0", "1"]`, []string{"edema", "effusion"}, 2, "auroc", 0.65, 0.95, "the probability of effusion"},
 		{"classes", "label = \"grade\"\nclasses = [\"mild\", \"moderate\", \"severe\"]\nbins = 16", []string{"grade"}, 4, "auroc", 0.6, 0.95, "shape [N, 3]"},
-		{"survival", `targets = [{ label = "days", event = "died", grid = [14.0625, 56.25, 126.5625, 225, 351.5625, 506.25, 689.0625, 900] }]`, []string{"days"}, 1, "c_index", 0.6, 0.8, "higher for a shorter days"},
+		{"survival", `targets = [{ label = "days", event = "died", grid = [14.0625, 56.25, 126.5625, 225, 351.5625, 506.25, 689.0625, 900], bins = 4 }]`, []string{"days"}, 1, "c_index", 0.6, 0.8, "higher for a shorter days"},
 		{"number", `targets = [{ label = "stay", min = 0, max = 40, steps = 12, bins = 8 }]`, []string{"stay"}, 1, "clipped_mae", 2, 5, "the predicted stay"},
 	}
 	var challenges []local.Challenge
@@ -312,7 +312,10 @@ func scoreEveryKind(t *testing.T, study bool) {
 		challenges = append(challenges, local.Challenge{File: challengeOn(t, kind.name, "inference = 'provable'\n"+kind.lines), Records: func(h int, folder string) (string, error) {
 			return kind.name + ".csv", os.WriteFile(filepath.Join(folder, kind.name+".csv"), csvOf(kind.name, h), 0o600)
 		}})
-		challenges[len(challenges)-1].File.Noise.Uniform = !study
+		// So few patients have figures only in a short study, once those allow for one hospital of five that widens the noise.
+		if noise := challenges[len(challenges)-1].File.Noise; study {
+			noise.Uniform, noise.Teams, noise.ScoresPerTeam, noise.Epsilon = false, 3, 3, 32
+		}
 	}
 	c := start(t, setup{challenges: challenges, hospitals: form.MinHospitals})
 	for _, kind := range kinds {

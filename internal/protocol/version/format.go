@@ -19,7 +19,8 @@ var (
 	IntegerModels = Format{"integer models", []uint32{1, 2}}
 	// Figures are the formulas that turn published counts into figures and ranks.
 	// In 3, intervals hold a figure's whole range under noise and allow for the grid, and bounds allow for noise.
-	Figures = Format{"figures", []uint32{1, 2, 3}}
+	// In 4, intervals and ranks allow for one hospital that widens the noise, and an error that a grid hides is left out.
+	Figures = Format{"figures", []uint32{1, 2, 3, 4}}
 )
 
 // Newest returns the last version that this program knows.

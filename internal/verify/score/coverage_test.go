@@ -23,7 +23,8 @@ import (
 
 var (
 	setsInEachCase = flag.Int("sets", 0, "check coverage in every case, on so many test sets, or a third as many of the largest")
-	figuresToCheck = flag.Uint("figures", uint(version.Figures.Newest()), "the version of the figures whose intervals and bounds are checked")
+	// With honest noise, version 3 tries the formulas at just the noise that they allow for. Later ones have room to spare, unless a hospital lies.
+	figuresToCheck = flag.Uint("figures", 3, "the version of the figures whose intervals and bounds are checked on honest noise")
 )
 
 const trialHospitals = 5
@@ -52,6 +53,8 @@ type population struct {
 	patients []patient
 	kinds    []int
 	outcomes []uint16
+	// hasLiar has one hospital send the ends of its noise's range, to which the coin gives random signs. The figures are then the newest.
+	hasLiar bool
 }
 
 // populationOf returns nil if no challenge could have such scores.
@@ -167,6 +170,9 @@ func (p *population) noise(random *rand.Rand) []uint64 {
 		copy(seed[:], fmt.Sprint(random.Uint64()))
 		offsets := p.layout.Offsets()
 		for i, own := range widths[0].Draw(seed, len(widths), widths...) {
+			if hospital == 0 && p.hasLiar {
+				own = random.Uint64N(2) * widths[i].Bound()
+			}
 			noise[i] += own + offsets[i]
 		}
 	}
@@ -185,6 +191,9 @@ func (p *population) scoreOf(records int, counted, noise []uint64, change func(*
 			count *= units[i]
 		}
 		row.Counts = append(row.Counts, count+noise[i])
+	}
+	if p.hasLiar {
+		row.Figures = version.Figures.Newest()
 	}
 	change(row)
 	return must(Of(p.spec, panel, row))
@@ -237,7 +246,7 @@ func (p *population) cover(t *testing.T, records, sets int) map[string]coverage 
 		}
 		counted, noise := p.countsOf(chosen), p.noise(random)
 		before := slices.Repeat([]*Result{{}}, len(truths))
-		if set%3 == 0 && !p.layout.IsPair() {
+		if set%3 == 0 && !p.layout.IsPair() && !p.hasLiar {
 			before = partsOf(p.scoreOf(records, counted, noise, func(row *wire.Row) { row.Figures = 2 }))
 		}
 		for part, r := range partsOf(p.scoreOf(records, counted, noise, func(*wire.Row) {})) {

@@ -10,12 +10,14 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
-	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A published figure never changes, even if its method turns out to be wrong. So an older score is read a second time, by the
-// newest formulas, and says where those would claim much less.
+// formulas that corrected it, and says where those would claim much less.
+
+// corrected is the last version of the figures that mended faults in the formulas. Later ones rest on less trust, and correct nothing.
+const corrected = 3
 
 // An interval is in error if the newest reaches so many times as far to one side, a bound if the newest is so many times as great,
 // and the baseline of an error if it is so many times the newest.
@@ -32,11 +34,11 @@ type Erratum struct {
 
 // addErrata completes a score that was read from this row.
 func (s *Score) addErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) error {
-	if s.FiguresVersion == version.Figures.Newest() {
+	if s.FiguresVersion >= corrected {
 		return nil
 	}
 	row = proto.CloneOf(row)
-	row.Figures = version.Figures.Newest()
+	row.Figures = corrected
 	newest, err := read(spec, panel, row, groupings)
 	if err != nil {
 		return err

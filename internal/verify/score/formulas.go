@@ -2,7 +2,6 @@ package score
 
 import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	v1 "github.com/tallyboard/tallyboard/internal/verify/v1/figures"
 )
@@ -17,11 +16,8 @@ type formulas interface {
 
 // applyFormulas scores some of a row's counts by the version of the figures that the row names.
 func applyFormulas(spec *wire.ChallengeSpec, row *wire.Row, counts []metrics.Counts) (metrics.Tables, formulas, error) {
-	if err := version.Figures.Check(row.Figures); err != nil {
-		return nil, nil, err
-	}
 	for i := range counts {
-		counts[i].Version2 = row.Figures <= 2 // version 1 has the same curves
+		counts[i].Method = metrics.MethodOf(row.Figures)
 	}
 	if row.Figures > 1 {
 		tables, err := metrics.Score(counts...)

@@ -27,6 +27,8 @@ type Privacy struct {
 	// Sigma is the standard deviation of the noise in each count of the histogram, or of the matrix if there is none.
 	// In a comparison it is the greatest in any of its agreements, which before version 3 could have 1.41 times as much.
 	Sigma float64 `json:"sigma"`
+	// AllowedSigma is what one hospital could raise that to, and what intervals and ranks allow for. Before version 4 it is 0, and they allow for Sigma.
+	AllowedSigma float64 `json:"allowed_sigma,omitempty"`
 	Budget
 	// Width and Coin are what the noise was made with: see docs/reference/protocol.md.
 	Width uint32 `json:"width,omitempty"`
@@ -34,7 +36,7 @@ type Privacy struct {
 	// Study means that the noise is Gaussian, and Width is its sigma at each hospital, in 1,024ths of a record.
 	Study bool `json:"study,omitempty"`
 
-	widest privacy.Width // that any count has, if that is not the tally's own
+	widest privacy.Width // that any count has
 }
 
 // Budget is the privacy that all scores on a set of records keep to together, and how much of it has been used.
@@ -80,21 +82,19 @@ func PrivacyOf(spec *wire.ChallengeSpec, row *wire.Row) Privacy {
 		return Privacy{Kind: ExactCounts}
 	}
 	p := Privacy{
-		Kind: NoisyCounts, Sigma: form.WidthOf(spec, row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
+		Kind: NoisyCounts, Budget: BudgetOf(spec, row.Spent),
 		Width: row.NoiseWidth, Study: spec.Noise.Study, Coin: hex.EncodeToString(row.Coin),
 	}
-	if !row.Bins.GetPair() {
-		return p
+	p.widest = p.Noise()
+	if row.Bins.GetPair() {
+		layout := form.PairLayout(spec)
+		p.widest = slices.Max(append(layout.NoiseWidths(p.Noise())[:layout.Noised()-len(layout.Sums())], p.Noise()))
 	}
-	layout := form.PairLayout(spec)
-	for _, width := range layout.NoiseWidths(p.Noise())[:layout.Noised()-len(layout.Sums())] {
-		if width > max(p.widest, p.Noise()) {
-			p.widest = width
-		}
+	width := p.widest
+	if row.Figures <= 2 {
+		width = p.Noise()
 	}
-	if p.widest > 0 && row.Figures > 2 {
-		p.Sigma = p.widest.Sigma(len(row.Cohort))
-	}
+	p.Sigma, p.AllowedSigma = width.Sigma(len(row.Cohort)), metrics.MethodOf(row.Figures).AllowedSigma(width, len(row.Cohort))
 	return p
 }
 
@@ -108,12 +108,18 @@ func (p Privacy) String() string {
 	if !p.HasNoise() {
 		return "exact counts, with no noise"
 	}
-	return fmt.Sprintf("noise of sigma %.1f in each count, which the intervals include; %s", p.Sigma, p.Budget)
+	if p.AllowedSigma == 0 {
+		return fmt.Sprintf("noise of sigma %.1f in each count, which the intervals include; %s", p.Sigma, p.Budget)
+	}
+	return fmt.Sprintf("noise of sigma %.1f in each count, which the intervals include, even if one hospital widened it to %.1f; %s", p.Sigma, p.AllowedSigma, p.Budget)
 }
+
+// allowed returns the standard deviation that the figures allow for.
+func (p Privacy) allowed() float64 { return max(p.Sigma, p.AllowedSigma) }
 
 // ClassNoise returns the standard deviation of the noise in the number of records of one class, if the only target has two.
 func (s *Score) ClassNoise() float64 {
-	return s.Privacy.Sigma * math.Sqrt(float64(cmp.Or(s.Bins.Len(), len(s.Classes))))
+	return s.Privacy.allowed() * math.Sqrt(float64(cmp.Or(s.Bins.Len(), len(s.Classes))))
 }
 
 // NoiseWarning says which figures noise or bins have put in doubt, and is empty if there are none. Say this wherever the figures are shown.
@@ -203,7 +209,7 @@ func (s *Score) largeNoise() string {
 		if !t.HasClasses() {
 			classes, cells = 2, t.Rows*t.Columns/2
 		}
-		if own := s.Privacy.Sigma * math.Sqrt(float64(cells)) * float64(classes); i == 0 || own > noise {
+		if own := s.Privacy.allowed() * math.Sqrt(float64(cells)) * float64(classes); i == 0 || own > noise {
 			noise = own
 		}
 	}

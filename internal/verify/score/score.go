@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -91,6 +92,9 @@ func withErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, grou
 }
 
 func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
+	if err := version.Figures.Check(row.Figures); err != nil {
+		return nil, err
+	}
 	layout, err := form.LayoutOfRow(spec, row)
 	if err != nil {
 		return nil, fmt.Errorf("tally %d: %w", row.Tally, err)
@@ -166,7 +170,7 @@ func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 	}
 	s.unranked = s.WhyUnranked(spec.RankBy)
 	s.rankBy, s.merit, s.margin = spec.RankBy, s.formulas.Merit(spec.RankBy), metrics.Margin(tries)
-	if s.Privacy.HasNoise() && s.FiguresVersion > 1 && s.merit.Figure != nil {
+	if s.Privacy.HasNoise() && s.FiguresVersion > 1 && s.merit.Figure != nil && s.unranked == "" {
 		s.RankBound = new(s.merit.Bound(metrics.Find(s.rankBy), s.margin))
 	}
 }

@@ -172,7 +172,7 @@ class Privacy:
 
     kind: Literal["exact", "noisy"]
     sigma: float
-    """The standard deviation of the noise in each count. The intervals include it."""
+    """The standard deviation of the noise in each count. The intervals include it, and what one hospital could add."""
     epsilon: float | None
     """The privacy budget that all scores on these records share."""
     epsilon_spent: float | None

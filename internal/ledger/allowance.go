@@ -18,6 +18,8 @@ type Allowance struct {
 	Left int `json:"submissions_left"`
 	// Words gives that number, and what limits it.
 	Words string `json:"allowance"`
+	// Refusal is why the team can submit nothing, if that is not for lack of quota or scores.
+	Refusal string `json:"-"`
 	// QuotaLeft is what remains of the day's quota, which all challenges share.
 	QuotaLeft   int       `json:"quota_left"`
 	QuotaResets time.Time `json:"quota_resets"`
@@ -49,7 +51,7 @@ func (v *View) Allowance(name, challenge string, day uint32) (a Allowance, err e
 
 // RevokedAllowance is that of a revoked key, in any challenge.
 func RevokedAllowance(party *wire.Party, day uint32) Allowance {
-	return Allowance{Words: noneLeft(Revoked(party)), QuotaResets: DayEnd(day)}
+	return Allowance{Words: noneLeft(Revoked(party)), Refusal: Revoked(party).Error(), QuotaResets: DayEnd(day)}
 }
 
 // Allowance is [View.Allowance] as far as a tally's own records show it, which is all of it when the submission has just been saved.
@@ -69,7 +71,7 @@ func allowanceOf(team *wire.Team, spec *wire.ChallengeSpec, day uint32, refusal 
 		a.ScoresLeft, a.Words = &scores, fmt.Sprintf("%s; the privacy budget allows %d more in all", a.Words, scores)
 	}
 	if refusal != nil {
-		a.Left, a.Words = 0, noneLeft(refusal)
+		a.Left, a.Words, a.Refusal = 0, noneLeft(refusal), refusal.Error()
 	}
 	return a
 }

@@ -60,13 +60,20 @@ var ErrOtherModel = errors.New("this is not the submitted model")
 // ErrOtherPair is that refusal where two models were compared.
 var ErrOtherPair = fmt.Errorf("%w of a comparison", ErrOtherModel)
 
+// ErrOtherUnprovedPair is that refusal where they were compared without a proof. No file of the two was saved.
+var ErrOtherUnprovedPair = fmt.Errorf("%w of a comparison", ErrOtherModel)
+
 // CheckFile refuses a file that is not the one submitted for a tally.
 func CheckFile(t *wire.Tally, file []byte) error {
 	submission, err := form.SubmissionOf(t)
 	if err == nil && !bytes.Equal(wire.Hash(file), submission.Model) {
-		err = ErrOtherModel
-		if submission.Bins.GetPair() {
+		switch {
+		case !submission.Bins.GetPair():
+			err = ErrOtherModel
+		case t.Proof != nil:
 			err = ErrOtherPair
+		default:
+			err = ErrOtherUnprovedPair
 		}
 		err = fmt.Errorf("%w, whose SHA-256 is %x", err, submission.Model)
 	}

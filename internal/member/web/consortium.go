@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ const (
 	silence = 5 * time.Second
 	// inStep is how many blocks a member can lack and still be taking part.
 	inStep = 16
+	// For this long after a member starts, others may still be waiting to call it again.
+	reconnecting = 15 * time.Second
+	notYetHeard  = "not yet heard"
 )
 
 // health says who is taking part. It has nothing about any hospital's records, results or running times.
@@ -27,6 +31,7 @@ type health struct {
 	Behind                 bool
 	Hospitals              []party
 	Present                int
+	Awaited                bool // some hospital has yet to be heard
 	Collecting, Decrypting int
 	Held                   *ledger.Status // the oldest submission that is held, or nil
 	Lies                   []lie
@@ -55,7 +60,7 @@ func (s *Site) consortium(v *visit) (*response, error) {
 		h.Members = append(h.Members, party{member.Card.Name, state, identity.Fingerprint(member.Card.Key)})
 	}
 	if !v.behind {
-		if err := h.read(v, s.member, len(roster.Members)); err != nil {
+		if err := h.read(v, s, len(roster.Members)); err != nil {
 			return nil, err
 		}
 	}
@@ -66,19 +71,56 @@ func (s *Site) consortium(v *visit) (*response, error) {
 	return answer, err
 }
 
+// shortageIn says in a sentence that too few members are up for a score. It is empty if enough are, or this member cannot tell.
+func (s *Site) shortageIn(v *ledger.View) string {
+	roster, err := v.Roster()
+	if err != nil || s.hasJustStarted() {
+		return ""
+	}
+	up, quorum := 0, identity.Quorum(len(roster.Members))
+	for _, member := range roster.Members {
+		if s.stateOf(member, v.At().Height) == "up" {
+			up++
+		}
+	}
+	if up >= quorum {
+		return ""
+	}
+	return fmt.Sprintf("As it sees them, only %d of the %d members are up, and scoring needs %d.", up, len(roster.Members), quorum)
+}
+
+// shortage is that of the latest state, if the member has one.
+func (s *Site) shortage() (words string) {
+	_ = s.member.Read(func(v *ledger.View) error {
+		words = s.shortageIn(v)
+		return nil
+	})
+	return words
+}
+
+func (s *Site) hasJustStarted() bool { return time.Since(s.started) < reconnecting }
+
+// unheard is the state of a party that this member has not heard lately.
+func (s *Site) unheard() string {
+	if s.hasJustStarted() {
+		return notYetHeard
+	}
+	return "silent"
+}
+
 func (s *Site) stateOf(member *wire.Member, height uint64) string {
 	switch at, claimed := s.member.Heard(member.Id); {
 	case member.Card.Name == s.name:
 		return "up"
 	case time.Since(at) > silence:
-		return "silent"
+		return s.unheard()
 	case claimed < height && height-claimed > inStep:
 		return "behind"
 	}
 	return "up"
 }
 
-func (h *health) read(v *visit, member Member, members int) error {
+func (h *health) read(v *visit, s *Site, members int) error {
 	agenda, err := v.view.Agenda()
 	if err != nil {
 		return err
@@ -97,12 +139,13 @@ func (h *health) read(v *visit, member Member, members int) error {
 		if err != nil {
 			return err
 		}
-		if state == "present" && !member.HearsHospital(name, members) {
-			state = "silent"
+		if state == "present" && !s.member.HearsHospital(name, members) {
+			state = s.unheard()
 		}
 		if state == "present" {
 			h.Present++
 		}
+		h.Awaited = h.Awaited || state == notYetHeard
 		h.Hospitals = append(h.Hospitals, party{Name: name, State: state})
 	}
 	return h.readLies(v, directory.Lies)

@@ -75,7 +75,7 @@ func TestSearchesAndDownloadsAgreeWithTheBoard(t *testing.T) {
 	for i, team := range []string{"ada", "ada", "bob"} {
 		m.scoreOver(5, uint64(40-i), m.Save(team, "flu", fmt.Sprint("model-", i+1)))
 	}
-	for query, want := range map[string]string{"MODEL-2": "– ada model-2 , not its team’s best", "Submission+2": "– ada model-2", "ada": "1 ada model-1", "bob": "2 bob"} {
+	for query, want := range map[string]string{"MODEL-2": "– ada model-2 , submission 2, not its team’s best", "Submission+2": "– ada model-2", "ada": "1 ada model-1", "bob": "2 bob"} {
 		if rows := m.get("/challenges/flu?q="+query, http.StatusOK).rows(); len(rows) != 1 || !strings.HasPrefix(rows[0], want) {
 			t.Errorf("%s finds %q", query, rows)
 		}

@@ -189,14 +189,14 @@ func (l *leaderboard) fill(whole board.Whole) error {
 	return nil
 }
 
-// matching returns the scores that the search finds. They keep their ranks. A model is found even if it is not its team's best.
+// matching returns the scores that the search finds. They keep their ranks. A model is found even if it is not its team's best, and a team's pairs are found with it.
 func (l *leaderboard) matching(scores []board.Ranked) []board.Ranked {
 	if l.Search == "" {
 		return scores
 	}
 	words := strings.ToLower(l.Search)
 	return slices.DeleteFunc(slices.Clone(scores), func(s board.Ranked) bool {
-		byTeam := (l.All || s.IsTeamsBest) && strings.Contains(s.Team, words)
+		byTeam := (l.All || s.IsTeamsBest || s.IsPair()) && strings.Contains(s.Team, words)
 		return !byTeam && !namesModel(s.Score, words)
 	})
 }

@@ -28,13 +28,15 @@ type member struct {
 	t      *testing.T
 	site   *Site
 	behind atomic.Bool
-	dead   string    // a hospital
-	agreed time.Time // if it is zero, the machine's
+	dead   string       // a hospital
+	down   atomic.Int32 // how many members, beside the last
+	agreed time.Time    // if it is zero, the machine's
 }
 
 func newMember(t *testing.T, c *ledgertest.Consortium) *member {
 	m := &member{Consortium: c, t: t}
 	m.site = New(ledgertest.MemberName(0), c.Trust, m, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	m.site.started = time.Time{}
 	return m
 }
 
@@ -67,7 +69,7 @@ func (f file) Send(w io.Writer) error {
 
 // Heard says that the last member is down.
 func (m *member) Heard(id uint32) (time.Time, uint64) {
-	if int(id) == len(m.Everyone())-1 {
+	if int(id) >= len(m.Everyone())-1-int(m.down.Load()) {
 		return time.Time{}, 0
 	}
 	return time.Now(), m.At.Height

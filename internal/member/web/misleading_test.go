@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -36,6 +37,16 @@ func (m *member) inBrowser(address string) *webtest.Browser {
 	return browser
 }
 
+// check gives files to the page's verifier, by the names of their inputs, and starts it.
+func (m *member) check(browser *webtest.Browser, files map[string][]byte) {
+	for input, content := range files {
+		path := filepath.Join(m.t.TempDir(), input)
+		lt.Must(0, os.WriteFile(path, content, 0o600))
+		browser.Choose(input, path)
+	}
+	webtest.Eval[bool](browser, `!document.querySelector(".verifier").requestSubmit()`)
+}
+
 func TestTheConsortiumsPageSaysWhyAScoreIsHeld(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, busyLedger().Clone())
@@ -49,12 +60,14 @@ func TestTheConsortiumsPageSaysWhyAScoreIsHeld(t *testing.T) {
 	m.omits("/consortium", "stopped waiting", "not left out")
 }
 
-func TestNoPagePromisesASecondScoreThatTheBudgetCannotPayFor(t *testing.T) {
-	t.Parallel()
-	m := newMember(t, lt.New(1))
-	m.Launch(m.NoisySpec("flu", 4, 4), slices.Repeat([]uint64{20}, 10), "ada")
-	var number uint64
-	for i := range 4 {
+// withNarrowScores returns a member at which one team has used its scores while half of the hospitals were away, and one of those that is due again.
+func withNarrowScores(t *testing.T, teams, scores uint32) (m *member, number uint64) {
+	m = newMember(t, lt.New(1))
+	spec := m.NoisySpec("flu", teams, scores)
+	spec.Noise.Budget /= 10 // or the least noise that there is would leave much of it over
+	spec.ClosesMs = lt.Founded.Add(time.Hour).UnixMilli()
+	m.Launch(spec, slices.Repeat([]uint64{20}, 10), "ada")
+	for i := range scores {
 		number = m.Save("ada", "flu", fmt.Sprint("narrow ", i))
 		for asked := -1; m.Tally(number).Seal == nil; m.BlockAt(m.At.TimeMs+500, m.NextProposer()) {
 			if widenings := int(m.Tally(number).Widenings); widenings > asked {
@@ -74,8 +87,35 @@ func TestNoPagePromisesASecondScoreThatTheBudgetCannotPayFor(t *testing.T) {
 	for !lt.Must(m.View().Status(m.Tally(number))).RescoreDue {
 		number--
 	}
+	return m, number
+}
+
+func TestNoPagePromisesASecondScoreThatTheBudgetCannotPayFor(t *testing.T) {
+	t.Parallel()
+	m, number := withNarrowScores(t, 4, 4)
 	m.says("/teams/ada", http.StatusOK, "which it has not now")
 	m.says(fmt.Sprint("/submissions/", number), http.StatusOK, "which it has not now")
+}
+
+func TestASpentBudgetIsWhyThereIsNoSecondScoreBeforeAndAfterTheClose(t *testing.T) {
+	t.Parallel()
+	const why = "will not be scored again, because the privacy budget is spent"
+	m, number := withNarrowScores(t, 1, 20)
+	for again := uint64(21); again <= lt.Must(m.View().Agenda()).Tallies; again++ {
+		m.Collect(again)
+		m.Publish(again)
+	}
+	page := fmt.Sprint("/submissions/", number)
+	m.omits(page, "to spare")
+	m.says("/teams/ada", http.StatusOK, why)
+	m.inBrowser(page).Await("#rescored", why)
+
+	browser := m.inBrowser("/teams/ada")
+	m.BlockAt(lt.Founded.Add(2*time.Hour).UnixMilli(), m.NextProposer())
+	browser.Await("main", "flu takes no more submissions from this team: flu closed at")
+	browser.Await("main", why)
+	browser.Shot("closed")
+	m.says(page, http.StatusOK, why)
 }
 
 // F271
@@ -142,16 +182,23 @@ func TestAComparisonAndItsNoiseAreNamedWhereverTheyAreShown(t *testing.T) {
 	m.Publish(number)
 	m.says("/teams/ada", http.StatusOK, "Not ranked, because it compares two models")
 
-	path, browser := filepath.Join(t.TempDir(), "pair.receipt"), m.inBrowser("/verify")
-	lt.Must(0, os.WriteFile(path, wire.Encode(m.Consortium.Receipt(number)), 0o600))
-	browser.Choose("receipt", path)
-	webtest.Eval[bool](browser, `!document.querySelector(".verifier").requestSubmit()`)
+	browser := m.inBrowser("/verify")
+	m.check(browser, map[string][]byte{"receipt": wire.Encode(m.Consortium.Receipt(number))})
 	s := lt.Must(submissionOf(m.View(), number)).Score
 	for _, words := range []string{
-		"Two models on the same patients", fmt.Sprintf("first less second %.4f", s.Comparison.Differences[0].Difference), fmt.Sprintf("σ %.1f", s.Privacy.Sigma), "Sex: f",
+		"Two models on the same patients", fmt.Sprintf("first less second %.4f", s.Comparison.Differences[0].Difference), fmt.Sprintf("σ %.1f", s.Privacy.Sigma), "Subgroup sex: f",
 	} {
 		browser.Await(".proved", words)
 	}
+	if rows := webtest.Eval[int](browser, `document.querySelectorAll(".proved details:first-of-type dt").length`); rows < 2 {
+		t.Errorf("a subgroup's figures are in %d rows", rows)
+	}
+
+	browser.Resize(390, 800)
+	webtest.Eval[bool](browser, `document.querySelector(".proved details").open = true`)
+	browser.Shot("checked-pair")
+	m.check(browser, map[string][]byte{"model": []byte("the first model")})
+	browser.Await(".verdict", "Check the receipt again without a model")
 }
 
 func TestAScoresPageDropsItsNoticeAndKeepsItsVerdict(t *testing.T) {

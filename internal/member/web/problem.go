@@ -23,12 +23,15 @@ func (p *problem) Passing() bool {
 
 var (
 	errBehind = &problem{http.StatusServiceUnavailable, "This member cannot confirm that it is up to date",
-		"It may be starting, or cut off from the others. Try another member’s pages, or wait here."}
+		"It may be starting, or cut off from the others. Wait here, or use another member’s address if you have one."}
 	errBusy = &problem{http.StatusTooManyRequests, "This member is busy",
 		"It keeps most of its capacity for scoring. Try another member’s pages, or wait here."}
 	errBroken = &problem{http.StatusInternalServerError, "This member could not make the page",
 		"The reason is in its log. Try another member’s pages, and tell this one’s operator."}
 )
+
+// IsOfMembers reports whether the consortium's page can say more.
+func (p *problem) IsOfMembers() bool { return p.Heading == errBehind.Heading }
 
 func notFound(advice string, args ...any) error {
 	return &problem{http.StatusNotFound, "Not found", fmt.Sprintf(advice, args...)}
@@ -46,6 +49,9 @@ func (s *Site) problemOf(r *http.Request, err error) *problem {
 	if errors.Is(err, errBehind) {
 		if reason := s.member.Problem(); reason != "" {
 			return &problem{http.StatusServiceUnavailable, "The ledger needs its operators", "This member finds that " + reason + "."}
+		}
+		if shortage := s.shortage(); shortage != "" {
+			return &problem{errBehind.status, errBehind.Heading, shortage + " Saved submissions are not lost, and are scored once enough are back."}
 		}
 	}
 	if p, ok := errors.AsType[*problem](err); ok {

@@ -30,6 +30,7 @@ type page struct {
 	Member, Consortium, Fingerprint string
 	Height                          uint64
 	Behind                          bool
+	Shortage                        string // see [Site.shortageIn]
 }
 
 // render draws a page. v is nil for one that does not come from the ledger.
@@ -37,6 +38,9 @@ func (s *Site) render(v *visit, p page) (*response, error) {
 	p.Member, p.Consortium, p.Fingerprint = s.name, s.trust.Genesis.Name, identity.Fingerprint(s.trust.ID)
 	if v != nil {
 		p.Height, p.Behind = v.view.At().Height, v.behind
+	}
+	if p.Behind {
+		p.Shortage = s.shortageIn(v.view)
 	}
 	var out bytes.Buffer
 	if err := templates()[p.Template].ExecuteTemplate(&out, "layout", p); err != nil {
@@ -57,6 +61,7 @@ func functions() template.FuncMap {
 		"join":       strings.Join,
 		"percent":    percent,
 		"plural":     plural,
+		"titleOf":    titleOf,
 		"size":       size,
 		"visible":    visible,
 		"when":       when,

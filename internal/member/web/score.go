@@ -16,9 +16,13 @@ import (
 // scorePage is all that can be said about one score.
 type scorePage struct {
 	*score.Score
-	Of                  *summary
-	Headline            []estimate
-	Estimates           []estimate
+	Of        *summary
+	Headline  []estimate
+	Estimates []estimate
+	// Baseline is the ranking figure of a model that ignores the patient, if there is one.
+	Baseline *float64
+	// Verdict is the difference by which a comparison is put into words.
+	Verdict             *verdict
 	Words               *inWords
 	Heat                []heatMap
 	Comparisons         []comparison
@@ -46,7 +50,9 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 		Score: sc, Status: found, Of: c, CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
-	if !sc.IsPair() {
+	if sc.IsPair() {
+		p.Verdict = verdictOn(sc.Comparison.Differences, c.RankBy)
+	} else {
 		p.addFigures(found.Spec.Targets[0].Label)
 	}
 	p.Shown, err = shown(sc)
@@ -57,7 +63,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Pending = found.RescoreDue || (found.RescoredAs != 0 && row.Current == found)
+	p.Pending = found.AwaitsRescore() || (found.RescoredAs != 0 && row.Current == found)
 	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)
 	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Live: v.behind || p.Pending, Data: p})
 }
@@ -66,6 +72,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 func (p *scorePage) addFigures(label string) {
 	sc, c := p.Score, p.Of
 	p.Words, p.Heat, p.ByClass, p.Comparisons = wordsFor(sc, label), heatMaps(sc.Scored()), byClass(sc), comparisons(sc.Scored(), c.RankBy)
+	p.Baseline = sc.Baseline(c.RankBy)
 	p.Plots, p.FurtherPlots = plotsOf(sc.Scored())
 	for _, m := range c.headline() {
 		p.Headline = append(p.Headline, estimateOf(&sc.Metrics, &m))

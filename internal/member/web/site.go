@@ -49,6 +49,7 @@ type Site struct {
 	member    Member
 	log       *slog.Logger
 	downloads string // see [Config]
+	started   time.Time
 
 	mux       *http.ServeMux
 	limits    *limits
@@ -64,7 +65,7 @@ type Site struct {
 // New returns the site of the member with this name.
 func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *Site {
 	s := &Site{
-		name: name, trust: trust, member: member, log: log, mux: http.NewServeMux(),
+		name: name, trust: trust, member: member, log: log, started: time.Now(), mux: http.NewServeMux(),
 		limits: newLimits(), confirmer: &confirmer{confirm: member.AwaitReadIndex}, cache: newCache(),
 		index: index{teams: map[string]activity{}},
 	}

@@ -164,7 +164,7 @@ func TestAFinalHasItsOwnBoard(t *testing.T) {
 	m.Save("idle", "flu", "late entry")
 	m.says("/", http.StatusOK, "closes 1 Mar 2030, 13:00 UTC")
 	m.says("/challenges/flu/final", http.StatusOK, "The final starts at the close", "2 teams so far")
-	m.says("/teams/ada", http.StatusOK, "Submission 2 goes to the final of flu , as the team’s latest")
+	m.says("/teams/ada", http.StatusOK, "Submission 2 goes to the final of flu , as the team’s latest single model")
 	m.Accept(m.Choose("ada", 1, 1))
 	m.Block() // which shows that the choice was in time
 	m.says("/teams/ada", http.StatusOK, "Submission 1 goes to the final of flu , as the team’s choice")
@@ -233,12 +233,12 @@ func TestCohortsAreRankedApart(t *testing.T) {
 	score("cy", 10, 70)
 	score("dee", 5, 50) // the best figure of all, on other patients
 
-	want("/challenges/flu", "1 ada model90 Inference not proved 0.9000", "2 bob", "2 cy")
+	want("/challenges/flu", "1 ada model90 , submission 1 Inference not proved 0.9000", "2 bob", "2 cy")
 	want("/challenges/flu?show=all", "1 ada model90", "2 ada model80", "3 bob", "3 cy")
 	want("/challenges/flu?show=all&q=CY", "3 cy")
 	want("/challenges/flu?q=dee")
 	m.says("/challenges/flu?q=dee", http.StatusOK, "ranked apart", "5 hospitals, 50 records (50%), without h5, h6, h7 and others : 1 score found")
-	want("/challenges/flu?cohort="+cohortID([]string{"h0", "h1", "h2", "h3", "h4"}), "1 dee model50 Inference not proved 1.0000")
+	want("/challenges/flu?cohort="+cohortID([]string{"h0", "h1", "h2", "h3", "h4"}), "1 dee model50 , submission 5 Inference not proved 1.0000")
 	m.says("/submissions/5", http.StatusOK, "50% of the enrolled records", "Left out")
 }
 

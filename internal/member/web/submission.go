@@ -21,10 +21,17 @@ type submission struct {
 	*ledger.Status
 	Saved time.Time
 	// These are set once it is published.
-	Score         *score.Score
-	Ranking       estimate
-	HasSpareScore bool
+	Score   *score.Score
+	Ranking estimate
+	spare   ledger.Spare
 }
+
+// AwaitsRescore reports whether a second score is due, and may yet be paid for.
+func (s *submission) AwaitsRescore() bool { return s.RescoreDue && s.spare != ledger.SpareNever }
+
+// LacksSpare reports whether the budget cannot pay for that now, and IsUnaffordable whether it never will.
+func (s *submission) LacksSpare() bool     { return s.spare == ledger.SpareLater }
+func (s *submission) IsUnaffordable() bool { return s.spare == ledger.SpareNever }
 
 func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	t, err := v.Tally(number)
@@ -39,7 +46,7 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	if err != nil || s.Stage != ledger.Published {
 		return s, err
 	}
-	s.HasSpareScore, err = v.HasSpareScore(t)
+	s.spare, err = v.SpareFor(s.Status)
 	if err != nil {
 		return nil, err
 	}

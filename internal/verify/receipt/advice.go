@@ -24,7 +24,9 @@ func (f *Failure) Advice() string {
 	case f.Step == "file":
 		return `Give the ONNX file that "tallyboard train" saved with this receipt, or leave the model out. Do not rely on the receipt for this file.`
 	case errors.Is(f, proving.ErrOtherPair):
-		return "Give the .model file that was saved with the receipt, which holds both models if they were proved, or leave the model out. Do not rely on the receipt for this file."
+		return "Give the .model file that was saved with the receipt, which holds both models, or leave the model out. Do not rely on the receipt for this file."
+	case errors.Is(f, proving.ErrOtherUnprovedPair):
+		return "Check the receipt again without a model. It names both models by one hash, and has no proof of inference to hold either to. Do not rely on the receipt for this file."
 	case errors.Is(f, proving.ErrOtherModel):
 		return "Give the very file that was submitted, or the integer model that was saved with the receipt, or leave the model out. " +
 			`If this file came from "tallyboard model export", check the receipt with the .model file, export that again with --submission, and compare the two exports. ` +

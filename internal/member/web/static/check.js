@@ -138,29 +138,50 @@ function describe(form, proved) {
     ["Covers", `${subject.records.toLocaleString("en")} records in ${subject.hospitals.length} hospitals`],
     ["Hospitals", subject.hospitals.toSorted().join(", ")],
   ];
-  if (score) facts.push(...natureOf(score));
+  facts.push(...(score ? natureOf(score) : trainingOf(proved)));
   if (score) facts.push(["Inference", score.proof.words + (proved.inference_checked ? " The proofs were checked here." : score.inference_proved ? " That is on a quorum’s word." : "")]);
   if (score) facts.push(["Warning", score.warning], ["Erratum", score.erratum], ...figuresOf(score));
   // With one table, its figures are those above.
   const tables = (score?.comparison ?? score)?.tables ?? [];
-  const inOneLine = (part) => figuresOf(part).map((figure) => figure.join(" ")).join("; ");
-  for (const table of tables.length > 1 ? tables : []) facts.push([table.name, inOneLine(table)]);
-  for (const group of score?.subgroups ?? []) facts.push([`${group.column}: ${group.value}`, inOneLine(group)]);
   add(place, "h2", "What it proves");
-  const list = add(place, "dl");
-  list.classList.add("facts");
-  for (const [name, value] of facts.filter(([, value]) => value !== undefined)) {
-    add(list, "dt", name);
-    add(list, "dd", value);
+  addFacts(place, facts);
+  const parts = [...(tables.length > 1 ? tables : []), ...(score?.subgroups ?? [])];
+  for (const part of parts) {
+    const details = add(place, "details");
+    add(details, "summary", part.name ?? `Subgroup ${part.column}: ${part.value}`);
+    addFacts(details, figuresOf(part));
   }
   add(place, "h2", "What it does not prove");
   const limits = add(place, "ul");
   for (const limit of proved.not_proved) add(limits, "li", limit);
 }
 
+function addFacts(place, facts) {
+  const list = add(place, "dl");
+  list.classList.add("facts");
+  for (const [name, value] of facts.filter(([, value]) => value !== undefined)) {
+    add(list, "dt", name);
+    add(list, "dd", value);
+  }
+}
+
+// trainingOf says of a trained model what "tallyboard verify" does.
+function trainingOf(job) {
+  const divided = `Divided by ${job.logits_divided_by}, or the weights would be too large to prove. Classes are the same, but risks are nearer to where the class changes.`;
+  const multiplied = `Multiplied by ${job.logits_multiplied_by}, or the scores would vary too little to prove. Classes are the same, but risks are surer than what was learnt.`;
+  return [
+    ["Rounds", `${job.rounds} of ${job.planned_rounds}`],
+    ["Stopped", job.stopped],
+    ["Privacy", job.epsilon === null ? "No noise: each round’s exact sum is public." : `ε ${Number(job.epsilon.toPrecision(3))}, δ ${job.delta.toExponential()}`],
+    ["Parameters", job.parameters.toLocaleString("en")],
+    ["Logits", job.logits_divided_by ? divided : job.logits_multiplied_by && multiplied],
+  ];
+}
+
 // natureOf says what kind of score it is, which its figures cannot be read without.
 function natureOf({ comparison, coverage, privacy }) {
-  const noise = () => `With noise of σ ${privacy.sigma.toFixed(1)} in each count, which the intervals include. ` +
+  const noise = () => `With noise of σ ${privacy.sigma.toFixed(1)} in each count, which the intervals include` +
+    `${privacy.allowed_sigma ? ", even if one hospital widened it" : ""}. ` +
     `With this score, ε ${(privacy.epsilon_spent ?? 0).toPrecision(3)} of ${privacy.epsilon} was spent.`;
   return [
     ["Left out", coverage < 1 ? `Some hospitals: those above hold ${Math.floor(1000 * coverage) / 10}% of the enrolled records.` : undefined],

@@ -23,9 +23,10 @@ async function follow() {
       setTimeout(resolve, interval);
     });
     if (document.hidden || document.querySelector(".live")?.ariaPressed === "false") continue;
-    const problem = await refresh().catch(() => "This member cannot be reached");
-    const message = problem ? `${problem}. What you see may be out of date. Trying again…` : "";
-    if (trouble.textContent !== message) trouble.textContent = message;
+    const problem = await refresh().catch(() => ({ heading: "This member cannot be reached" }));
+    const next = trouble.cloneNode();
+    if (problem) next.append(`${problem.heading}. What you see may be out of date. `, problem.more ? `${problem.advice} ` : "", problem.more ?? "Trying again…");
+    if (!trouble.isEqualNode(next)) trouble.replaceChildren(...next.childNodes);
   }
 }
 
@@ -35,8 +36,10 @@ async function refresh() {
   const latest = response.headers.get("ETag");
   if (latest && latest === version) return;
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  const problem = page.querySelector("main .problem h1");
-  if (problem && !main.querySelector(".problem")) return problem.textContent;
+  const inProblem = (selector) => page.querySelector(`main .problem ${selector}`);
+  if (inProblem("h1") && !main.querySelector(".problem")) {
+    return { heading: inProblem("h1").textContent, advice: inProblem(".advice").textContent, more: inProblem(".more") };
+  }
   for (const part of ["header", "main", "footer"]) morph(document.querySelector(`body > ${part}`), page.querySelector(`body > ${part}`));
   document.title = page.title;
   version = latest;

@@ -113,6 +113,22 @@ func (b *Browser) Await(selector, words string) {
 	}
 }
 
+// Shot saves a picture of the whole page, for a person to look at, if TALLYBOARD_SHOTS names a folder.
+func (b *Browser) Shot(name string) {
+	b.t.Helper()
+	folder := os.Getenv("TALLYBOARD_SHOTS")
+	if folder == "" {
+		return
+	}
+	picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+	if err == nil {
+		err = os.WriteFile(filepath.Join(folder, name+".png"), picture, 0o600)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
 // Eval returns the value of a JavaScript expression, which is written as for fmt.Sprintf.
 func Eval[T any](b *Browser, expression string, args ...any) T {
 	b.t.Helper()

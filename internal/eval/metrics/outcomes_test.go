@@ -296,6 +296,7 @@ func TestMisreportedRecordsStayWithinTheLeeway(t *testing.T) {
 	for _, c := range cohorts {
 		o := c.records(rand.New(rand.NewPCG(5, 6)), 4000)
 		like := o.chosen(16, 16)
+		like.Method.ShowsRoundedErrors = true // so that a grid leaves no figure out
 		honest := must(o.countIn(like).Metrics())
 		for range moved {
 			worst := -1
@@ -367,6 +368,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 			if c.isTime {
 				like, names = c.records(r, 2000).chosen(8, 16), []string{"c_index"}
 			}
+			like.Method.ShowsRoundedErrors = true
 			truth := must(c.records(r, 1_000_000).countIn(like).Metrics())
 			for _, size := range []struct {
 				records            int

@@ -65,5 +65,6 @@ func TestEveryKindOfTargetIsShown(t *testing.T) {
 	v.open("/verify")
 	v.Choose("receipt", receipt)
 	v.check("The receipt is valid")
-	v.Await(".proved", "C-index "+cIndex)
+	v.want(`[...document.querySelectorAll(".proved details")].map((table) => table.open = true)`)
+	v.Await(".proved", "C-index\n"+cIndex)
 }

@@ -1,0 +1,21 @@
+# A small verifier
+
+A receipt is worth as much as the review of the code that checks it. That code imported 78,200 lines of this repository, among them every prover and the ledger's rules.
+It now imports 53,200, or 38,200 without version 1's formats and what only they need. The aim was 45,000 in all, and we missed it.
+
+## What changed
+
+- **Each prover is in a package inside its verifier's**, with a name that ends in `prover`. A test of imports keeps those, and the rules, out of the check of a receipt.
+  The price is that about 200 names are exported only for provers and for tests that forge proofs. The tests moved with the provers, since they need both sides.
+- **Version 1's prover of inference is deleted.** Its frozen vectors and the golden receipts are what now test its verifier. The tests that its proofs hid the records went with it.
+  The row proof of version 1 is still made, since enrolments and the dealing of keys use it.
+- **One function chooses a report's format**, `form.FormatOf`, and one the formulas of its figures, `metrics.MethodOf`. Before, three flags went through proofs and metrics.
+- **A model that was submitted under version 1 gets today's proof** if it is scored again, over the same enrolments. Its cost is within 8% of what was vouched for, so nobody vouches again.
+  Its room is the same up to 2^20 records, and is capped there: from 3.3 million, today's proof of the smallest circuits would pass the 8 MiB that a report may have.
+
+## What is left
+
+Version 1 accounts for 15,000 lines: its converter, the admission of ONNX that this needs, and its formulas. Its receipts name an ONNX file, so their check must convert it again.
+Only a decision to stop checking such receipts in the same program would remove those.
+
+About 2,500 more lines are imported and never called: fitting bins, drawing masks, writing the Merkle tree, and opening deals. Each shares private types with code that is called, so we left them.

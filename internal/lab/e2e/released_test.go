@@ -27,7 +27,7 @@ func buildReleased(t *testing.T, commit string) string {
 	}
 	folder := t.TempDir()
 	build := exec.Command("bash", "-euo", "pipefail", "-c",
-		`git -C ../../.. archive "$0" go.mod go.sum cmd internal ':!*/testdata/*' | tar -x -C "$1"; cd "$1"
+		`git -C ../../.. archive "$0" go.mod go.sum ':(glob)*.go' cmd internal ':!*/testdata/*' | tar -x -C "$1"; cd "$1"
 		go build -buildvcs=false -trimpath -o bin/ ./cmd/tallyboard...; ln -s "$2" bin/lib`, commit, folder, filepath.Join(binFolder, "plain", "lib"))
 	if said, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", commit, err, said)

@@ -101,6 +101,10 @@ func (p peer) GetStanding(context.Context, *wire.Empty) (*wire.Standing, error) 
 	return nil, errors.New("this peer cannot be reached")
 }
 
+func (p peer) GetUpgrade(ctx context.Context, nothing *wire.Empty) (*wire.Standing, error) {
+	return p.GetStanding(ctx, nothing)
+}
+
 func (peer) Remind(context.Context, *wire.Certificate) (*wire.Empty, error) {
 	return new(wire.Empty), nil
 }

@@ -26,7 +26,7 @@ import (
 // This program runs no block of earlier rules, so members that were stopped at different heights cannot level by running them. They agree on
 // a base instead (upgrade_base.go), and sign a recovery from it, whose first block migrates the state. That all comes before the stages of a start:
 //
-//  1. The member reads a copy of its ledger, and tells anyone how it stands. The earlier program could still run the folder.
+//  1. The member reads a copy of its ledger, tries the migration on that, and tells anyone how it stands. The earlier program could still run the folder.
 //  2. Once it has heard enough to know the base, it shuts earlier programs out of its folder, stores its signature, and shows that.
 //  3. Once a quorum has signed, it builds a ledger at the base beside its own, and that takes the place of its own as a snapshot does (upgrade_folder.go).
 //
@@ -103,9 +103,13 @@ func (u *Upgrade) Known() *identity.Trust {
 func (u *Upgrade) Problem() error { return errors.New(u.problem.Load().(string)) }
 
 // Standing returns what this member tells anyone of itself. Its operator's signature takes the place of its own.
+// One whose state cannot be migrated shows no head, so that nobody signs for that.
 func (u *Upgrade) Standing() *wire.Standing {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.unfit != nil {
+		return new(wire.Standing)
+	}
 	s := proto.CloneOf(u.standing)
 	s.Ticket, s.Handovers = u.Ticket.number(), u.trust.Genesis.Handovers
 	s.Plan, s.Signature = u.Ticket.signed()
@@ -224,6 +228,9 @@ func (s *survey) signedUpgrade(trust *identity.Trust) checkpoint.Generation {
 
 // signIfSafe signs at most one plan, ever, so that no two can have a quorum. It returns what the member then waits for.
 func (u *Upgrade) signIfSafe(s *survey) (waiting, _ error) {
+	if u.unfit != nil {
+		return fmt.Errorf("%w. So is this member's folder: run the earlier program on it again, and report this", u.unfit), nil
+	}
 	if s.own.Plan != nil {
 		return fmt.Errorf("%d of the %d members that it takes have signed to go on from block %d; start the others on this program, and if that does not help, %s",
 			len(s.endorsements(s.own.Plan)), s.quorum(), s.own.Plan.Base.Height, seeUpgrading), nil

@@ -36,6 +36,7 @@ type oldLedger struct {
 	standing  *wire.Standing
 	certified uint64 // the height of its newest certificate
 	changing  bool   // a change of members lacks only its last signatures
+	unfit     error  // why its state cannot be migrated, or nil
 }
 
 // NeedsUpgrade reports whether a database is under earlier rules, and not yet at their base.
@@ -113,15 +114,18 @@ func readOldLedger(c UpgradeConfig) (_ *oldLedger, err error) {
 	if err := errors.Join(noValue, noDirectory, r.recallProofs()); err != nil {
 		return nil, err
 	}
-	generation, members := r.Replica.Generation(), r.Replica.Membership()
+	generation, members, head := r.Replica.Generation(), r.Replica.Membership(), r.Replica.Head()
+	// Once a quorum has signed there is no way back, so the migration is tried first.
+	_, unfit := ledger.Apply(db, head, &wire.Block{Height: head.Height + 1, TimeMs: head.TimeMs, Recovered: true})
 	return &oldLedger{
 		standing: &wire.Standing{
-			Head: r.Replica.Head(), Recoveries: generation, Handovers: members.Handovers, Challenges: uint32(len(directory.GetChallenges())),
+			Head: head, Recoveries: generation, Handovers: members.Handovers, Challenges: uint32(len(directory.GetChallenges())),
 			Decided: max(r.Replica.MayHaveSigned(), r.remindedOf(), r.Signer.Witnessed()),
 			Intact:  existed && original.Is(c.Dir) && bytes.Equal(intactIn, generation.ID()) && !db.LostWrites() && !r.Signer.IsBehindWitness() && !r.isForked(),
 		},
 		certified: r.Replica.Certificate().GetCheckpoint().GetHeight(),
 		changing:  members.Reconfiguration.GetReady(),
+		unfit:     unfit,
 	}, nil
 }
 

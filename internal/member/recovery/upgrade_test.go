@@ -1,0 +1,133 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// stoppedMembers has the intact folders that version 3 left of four members, who hear each other once they are started.
+type stoppedMembers struct {
+	*lt.Consortium
+	t       *testing.T
+	dirs    [4]string
+	running [4]*Upgrade
+}
+
+// stopWith stores a state of version 3, after a change to each tally.
+func stopWith(t *testing.T, change func(*wire.Tally)) *stoppedMembers {
+	m := &stoppedMembers{Consortium: lt.Stored(3, "saved"), t: t}
+	records := m.Store.Values()
+	for i, record := range records {
+		if strings.HasPrefix(string(record.Key), "tally/") {
+			tally := lt.Must(wire.Decode[wire.Tally](record.Value))
+			change(tally)
+			records[i].Value = wire.Encode(tally)
+		}
+	}
+	root, writes, err := merkle.New(new(merkle.Memory)).Update(records)
+	m.At.Root = lt.Must(root[:], err)
+	for id := range m.dirs {
+		m.dirs[id] = t.TempDir()
+		db := lt.Must(OpenLedger(m.dirs[id]))
+		lt.Must(0, errors.Join(db.Commit(m.At.Height, wire.Encode(m.At), nil, writes), closeAndWait(db), original.Stamp(m.dirs[id]), version.MarkFolder(m.dirs[id], 3)))
+	}
+	return m
+}
+
+func (m *stoppedMembers) start(ids ...int) {
+	peers := func(id uint32) *wire.Standing {
+		if m.running[id] == nil {
+			return nil
+		}
+		return m.running[id].Standing()
+	}
+	for _, id := range ids {
+		m.running[id] = lt.Must(OpenUpgrade(UpgradeConfig{
+			Dir: m.dirs[id], Key: m.Member(uint32(id)), Trust: m.Trust, Peers: &membertest.Peers{Standing: peers}, Ticket: new(Ticket), Log: slog.New(slog.DiscardHandler),
+		}))
+	}
+}
+
+// step has a member ask the others once, and act on that.
+func (m *stoppedMembers) step(id int) error {
+	ctx, cancel := context.WithCancel(m.t.Context())
+	cancel()
+	return m.running[id].Run(ctx)
+}
+
+func (m *stoppedMembers) isShutToVersion3(id int) bool {
+	return version.CheckFolder(m.dirs[id], 3) != nil
+}
+
+func TestAMemberShutsEarlierProgramsOutBeforeItSignsAndKeepsItsWord(t *testing.T) {
+	m := stopWith(t, func(*wire.Tally) {})
+	m.start(0, 1)
+	m.step(0)
+	if m.isShutToVersion3(0) || m.running[0].Standing().Plan != nil {
+		t.Fatal("it signed before it had heard a quorum")
+	}
+	m.start(2)
+	m.step(0)
+	m.start(0)
+	if !m.isShutToVersion3(0) || m.running[0].Standing().Plan == nil {
+		t.Fatal("a restart took its signature back, or would let the earlier program run")
+	}
+	m.step(1)
+	if err := m.step(0); errors.Is(err, ErrStartAgain) {
+		t.Fatal("two signatures took it to the base")
+	}
+	m.step(2)
+	m.start(3)
+	for id := range m.dirs {
+		if err := m.step(id); !errors.Is(err, ErrStartAgain) {
+			t.Fatalf("with a quorum's signatures, member %d gives %v", id, err)
+		}
+		db := lt.Must(OpenLedger(m.dirs[id]))
+		if lt.Must(NeedsUpgrade(db, m.Trust)) || !proto.Equal(lt.Must(replica.BasePart(db, 0)).GetCheckpoint(), m.At) || !m.isShutToVersion3(id) {
+			t.Errorf("member %d is not at the base for good", id)
+		}
+		lt.Must(0, closeAndWait(db))
+	}
+}
+
+func TestNobodySignsForAStateThatCannotBeMigrated(t *testing.T) {
+	m := stopWith(t, func(tally *wire.Tally) { tally.ReportFormat = 99 })
+	m.start(0, 1, 2, 3)
+	for id := range m.dirs {
+		m.step(id)
+		_, restored := os.Stat(filepath.Join(m.dirs[id], restoredDir))
+		if said := m.running[id].Problem().Error(); !strings.Contains(said, "cannot be migrated") || m.isShutToVersion3(id) || restored == nil {
+			t.Errorf("member %d has changed its folder, or says %q", id, said)
+		}
+	}
+	if _, err := m.running[0].Recover(t.Context(), new(wire.RecoverRequest)); err == nil {
+		t.Error("its operator is offered a plan")
+	}
+}
+
+func TestACopyOfAFolderShowsNoSignatureFromBeforeIt(t *testing.T) {
+	m := stopWith(t, func(*wire.Tally) {})
+	m.start(0, 1, 2)
+	m.step(0)
+	lt.Must(0, original.Unstamp(m.dirs[0]))
+	m.start(0, 3)
+	m.step(0)
+	if m.running[0].Standing().Plan != nil {
+		t.Error("a copy answers for what its member has run")
+	}
+}

@@ -4,6 +4,7 @@ import ast
 import io
 import re
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import pandas as pd
 import pytest
 import scipy.sparse
 import xgboost
+from skl2onnx import to_onnx
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
@@ -21,6 +23,7 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import brier_score_loss, roc_auc_score
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import (
+    FunctionTransformer,
     LabelEncoder,
     MaxAbsScaler,
     OneHotEncoder,
@@ -367,6 +370,28 @@ def test_the_manuals_recipe_exports_a_forest_with_its_gaps(up: Consortium) -> No
         patch.setenv("TALLYBOARD_TRUST", str(up.teams[0].trust))
         exec(recipe, {"model": model})
     require_right(up, "model.onnx", risks)
+
+
+@pytest.mark.parametrize(
+    ("first", "is_lost"),
+    [
+        (FunctionTransformer(), True),
+        (StandardScaler(), True),
+        (make_column_transformer((SimpleImputer(), [0, 1]), remainder="passthrough"), True),
+        (make_column_transformer((SimpleImputer(), [2]), remainder="passthrough"), False),
+        (SimpleImputer(), False),
+    ],
+)
+def test_trees_whose_gaps_an_old_converter_lost_are_stopped(tmp_path: Path, first: Any, is_lost: bool) -> None:
+    model, risks = fitted(make_pipeline(first, forest()), lambda table: table[NUMBERS].to_numpy("float32"))
+    file = to_onnx(model, np.zeros((1, 3), "float32"))
+    with running(tmp_path, TEST[[*NUMBERS, "label"]], ["no", "yes"], "columns.lactate.missing = true") as up:
+        up.teams[0].check(file)
+        file.producer_version = "1.20.0"
+        for attribute in (a for node in file.graph.node for a in node.attribute if "missing_value_tracks" in a.name):
+            attribute.ints[:] = [0] * len(attribute.ints)
+        with pytest.raises(tallyboard.BadModel, match="every missing value") if is_lost else nullcontext():
+            require_right(up, file, risks)
 
 
 @pytest.mark.parametrize("cell", ["<0.5", "high", float("inf"), [1, 2], pd.Timestamp(0), 1j], ids=str)

@@ -21,5 +21,5 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 			t.Fatal(err)
 		}
 		return arrived
-	}, "Nodes", "Constants", "values", "scoreNames", "maskNames", "isUnpadded", "isUnguarded", "usage.recordWork", "usage.callWork", "usage.unevenWork", "usage.surcharge", "usage.forestSaving", "usage.ensembles")
+	}, "Nodes", "Constants", "values", "scoreNames", "maskNames", "isUnpadded", "isUnguarded", "mayHaveLostGaps", "usage.recordWork", "usage.callWork", "usage.unevenWork", "usage.surcharge", "usage.forestSaving", "usage.ensembles")
 }

@@ -312,15 +312,20 @@ func (s Sample) positive() float64 {
 // byRecall returns the density of a risk's cuts over a sorted sample, for exact counts. A bin costs average precision about its share of the
 // positive records, times the precision that it spans. So half of the cuts go where the positives should be, among about
 // as many of the highest records as there are of those. The rest lie at the quantiles 1 − (j/k)⁴, in case that is wrong.
+//
+// AUROC pays for every wide bin that holds positive records, and a weak model has those among its lowest risks too. So the density
+// has a floor. That falls away on a very rare outcome, where average precision needs every cut, and only labels tell whether it is one.
+// See journal/2027-01-10-a-floor-under-the-cuts.md.
 func (s Sample) byRecall() density {
 	positive := s.positive()
+	floor := min(25*s.Positive, 1.3)
 	d := density{s.Keys, make([]float64, len(s.Keys)-1)}
 	cutsAbove := func(gap int) float64 {
 		share := float64(len(d.weights)-gap) / float64(len(d.weights))
 		return math.Pow(share, 0.25) + math.Pow(share*(1+positive)/(share+positive), 0.6)
 	}
 	for i := range d.weights {
-		d.weights[i] = cutsAbove(i) - cutsAbove(i+1)
+		d.weights[i] = max(cutsAbove(i)-cutsAbove(i+1), floor/float64(len(d.weights)))
 	}
 	return d
 }

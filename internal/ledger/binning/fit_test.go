@@ -90,3 +90,42 @@ func TestScoresWhoseRisksAreAllOneKeepTheirOrder(t *testing.T) {
 		t.Errorf("only %d cuts lie among the scores", len(bins.Cuts)-first)
 	}
 }
+
+// The order within a bin is lost, and a weak model has many of its positive records in the lowest bins.
+func TestAWeakModelOfARareOutcomeKeepsItsAUROCOnAThousandRecords(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	draw := func(records int) (keys []int64) {
+		for range records {
+			keys = append(keys, int64(-2700+300*rng.NormFloat64()))
+		}
+		slices.Sort(keys)
+		return keys
+	}
+	table := tableOf(&wire.Target{Classes: []string{"no", "yes"}, Bins: 128})
+	cuts := binning.Sample{Axis: logits, Keys: draw(5000), Positive: 0.06}.Fit(table, false, nil).Cuts
+	misses := 0
+	for range 500 {
+		keys := draw(1000)
+		var positives, gap float64 // in pairs: a positive record takes the mean rank of its bin in place of its own
+		for rank, key := range keys {
+			if rng.Float64() >= logits.Value(key) {
+				continue
+			}
+			bin, _ := slices.BinarySearch(cuts, key)
+			from, to := 0, len(keys)
+			if bin > 0 {
+				from, _ = slices.BinarySearch(keys, cuts[bin-1]+1)
+			}
+			if bin < len(cuts) {
+				to, _ = slices.BinarySearch(keys, cuts[bin]+1)
+			}
+			positives, gap = positives+1, gap+float64(from+to-1)/2-float64(rank)
+		}
+		if math.Abs(gap)/positives/(1000-positives) > 0.002 {
+			misses++
+		}
+	}
+	if misses > 10 {
+		t.Errorf("the bins moved AUROC by over 0.002 on %d of 500 panels", misses)
+	}
+}

@@ -18,6 +18,7 @@ from skl2onnx import to_onnx
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier, RandomForestClassifier
+from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import brier_score_loss, roc_auc_score
@@ -162,6 +163,11 @@ def test_trees_that_take_an_unseen_category_for_a_gap_need_no_word(up: Consortiu
     require_right(up, *fitted(make(), lambda t: as_pandas_reads("support")(t).astype({"support": "category"})))
 
 
+def test_numbers_beside_a_category_that_was_read_as_a_gap(up: Consortium) -> None:
+    model, risks = fitted(forest(), as_pandas_reads("grade"))
+    require_right(up, model, risks, **first_words(refusal(up, model, "may be 'NA'"), "own_categories"))
+
+
 def test_xgboost_is_not_scored_on_a_category_that_it_never_saw(up: Consortium) -> None:
     model = xgb(enable_categorical=True)
     model, risks = fitted(model, lambda t: as_pandas_reads("support")(t).astype({"support": "category"}))
@@ -255,6 +261,22 @@ def test_codes_within_a_wrapper_are_refused_by_name(up: Consortium, make: Any) -
     first = make_column_transformer((StandardScaler(), ["age"]), remainder="passthrough").set_output(transform="pandas")
     for model in CalibratedClassifierCV(make(), cv=2), make_pipeline(first, make()):
         refusal(up, model.fit(own, Y), "codes categories by itself")
+
+
+def test_a_wrapper_hides_no_codes(up: Consortium) -> None:
+    told = xgb(enable_categorical=True, feature_types=["float", "c"]).fit(codes(TRAINING), Y)
+    model, _ = fitted(CalibratedClassifierCV(FrozenEstimator(told)), codes)
+    refusal(up, model, "codes categories by itself")
+    inner = make_pipeline(make_column_transformer((one_hot(), [1]), remainder="passthrough"), forest())
+    for model in inner, FrozenEstimator(lgb().fit(codes(TRAINING), Y, categorical_feature=["admission"])):
+        model, risks = fitted(CalibratedClassifierCV(model, cv=2), codes)
+        refusal(up, model, "own_categories={'admission'")
+        require_right(up, model, risks, **CODES)
+
+
+def test_catboosts_columns_and_codes_may_both_be_stated(up: Consortium) -> None:
+    model, risks = fitted(catboost("V2"), lambda table: codes(table).set_axis(["V1", "V2"], axis=1))
+    require_right(up, model, risks, features=["age", "admission"], **CODES)
 
 
 def test_a_number_for_each_category_may_be_stated(up: Consortium) -> None:

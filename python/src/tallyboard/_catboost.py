@@ -56,9 +56,8 @@ class Categorical:
         return self._features[int(feature["flat_feature_index"])]
 
     def _frame(self, columns: dict[str, Any]) -> pd.DataFrame:
-        return pd.DataFrame(
-            {name: columns.get(name, _UNSEEN if name in self.words else 0.0) for name in self._features}
-        )
+        frame = pd.DataFrame({n: columns.get(n, _UNSEEN if n in self.words else 0.0) for n in self._features})
+        return frame.set_axis(self._model.feature_names_, axis=1)
 
     def known(self, name: str, claimed: list[Any]) -> list[Any]:
         """Returns the claimed words, and those that the model has among the categories' spellings and the gap's.

@@ -86,6 +86,8 @@ def _is_skipped(step: Any) -> bool:
 
 def given_the_records(model: Any) -> list[Any]:
     """Returns the fitted models to which a wrapper hands on its records as they are."""
+    if type(model).__name__ == "FrozenEstimator":
+        return [model.estimator]
     if hasattr(model, "steps"):
         return [step for _, step in model.steps if not _is_skipped(step)][:1]
     if hasattr(model, "transformer_list"):

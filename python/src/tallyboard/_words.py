@@ -40,7 +40,9 @@ def as_stated(name: str, categories: Sequence[str], stated: Stated | None) -> Wo
             f"own_categories has {unknown[0]!r} for {name}, whose categories are {_listed(categories)}. "
             "Give those as the keys, as text, and the model's own as their values"
         )
-    return _with_stated(Words(as_read(categories)), categories, stated)
+    others = [category for category in categories if category not in stated]
+    value_of = dict(zip(others, as_read(others), strict=True))
+    return _with_stated(Words([value_of.get(category) for category in categories]), categories, stated)
 
 
 def _with_stated(words: Words, categories: Sequence[str], stated: Stated) -> Words:
@@ -142,6 +144,19 @@ def ask_for_codes(name: str, categories: Sequence[str], why: str) -> str:
         f"{why}, which does not say how it codes the categories of {name}. If it counts them from 0 in the "
         f"challenge's order, give own_categories={codes}. Otherwise give its own codes there, or "
         f"own_categories={ {name: {}} } if it has the challenge's names or numbers"
+    )
+
+
+def ask_for_numbers(name: str, categories: Sequence[str]) -> str:
+    """Returns the question for a model that takes a feature of text as a number."""
+    takes, kept = f"the model takes {name} as a number, but it", [c for c in categories if c not in READ_AS_GAPS]
+    if as_read(kept) != kept and len(kept) < len(categories):
+        lost = {name: dict.fromkeys(category for category in categories if category not in kept)}
+        return f"{takes} may be {_listed(list(lost[name]))}. If that was read as a gap, give own_categories={lost}"
+    codes = {name: {category: code for code, category in enumerate(categories)}}
+    return (
+        f"{takes} holds categories such as {categories[0]}. Fit it on that text, with an encoder such as OneHotEncoder "
+        f"in a first ColumnTransformer, or give the number that it has for each, in the form own_categories={codes}"
     )
 
 

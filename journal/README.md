@@ -151,6 +151,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [enrolment-by-command](2027-01-08-enrolment-by-command.md) | records and policy in one entry, on the operator's word, and how a withdrawal still holds at once |
 | [hospital-defaults](2027-01-08-hospital-defaults.md) | limits on ε and δ, checks that cannot be made, and patients' ids |
 | [the-team-submits-the-step-model](2027-01-08-the-team-submits-the-step-model.md) | why the team converts its own model, the file that it sends, and what its bins cost it |
+| [a-floor-under-the-cuts](2027-01-10-a-floor-under-the-cuts.md) | why bins moved a weak model's AUROC more than in version 1, and what a floor costs average precision |
 | [what-the-board-says](2027-01-08-what-the-board-says.md) | one allowance for pages and commands, silent hospitals, and short receipts |
 | [emulated-network](2027-01-08-emulated-network.md) | distances and narrow lines in the benchmark, what they cost, and how bytes are counted |
 | [rebuild-on-a-narrow-line](2027-01-08-rebuild-on-a-narrow-line.md) | when a blob counts as lost, and a window that keeps a member from flooding its own line |

@@ -29,7 +29,7 @@ type Statement struct {
 	// Apart is how many of the ciphertexts, from the first, have randomness that derives from their own counts alone. Another proof about them
 	// then still holds if the later counts change. It is no part of what is proved, and a verifier does not read it.
 	Apart int
-	// SplitsSeed has that randomness derive from [SeedApart], so that whoever makes the other proof needs no more. A verifier does not read it either.
+	// SplitsSeed has that randomness derive from rowprover.SeedApart, so that whoever makes the other proof needs no more. A verifier does not read it either.
 	SplitsSeed bool
 }
 

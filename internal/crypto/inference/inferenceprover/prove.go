@@ -230,7 +230,7 @@ func (p *prover) commitCounts() error {
 }
 
 // proveCounts folds the joint counts into f, as part of the proof that
-// [verifier.countEquations] checks. blinder is that of ΣD + M.
+// [inference.Verifier] checks in countEquations. blinder is that of ΣD + M.
 func (p *prover) proveCounts(blinder *group.Scalar) {
 	counts := make([]group.Scalar, len(p.counts))
 	scalars.AddScaledLimbs(counts, scalars.One(), p.counts)

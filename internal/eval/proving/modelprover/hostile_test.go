@@ -115,7 +115,7 @@ func TestWeightsThatHaveNoBitsAreChargedFor(t *testing.T) {
 	}
 }
 
-// Each shape takes as much memory as it can for its size. A member sets aside 20 MiB and [proving.AdmissionBytes]
+// Each shape takes as much memory as it can for its size. A member sets aside 20 MiB and [admission.Bytes]
 // for a small admission. This counts what is thrown away on the way too.
 func TestNoShapeOfModelTakesMoreMemoryThanItsSizeSays(t *testing.T) {
 	const features, classes = 1000, 32

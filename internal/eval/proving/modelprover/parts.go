@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Parts is [inference.TestSet.Parts].
+// Parts is [inferenceprover.TestSet.Parts].
 func (t *TestSet) Parts() inferenceprover.Parts { return t.enrolled.Parts() }
 
 // Reopen returns the set that has these parts and kinds, and keeps both.

@@ -114,13 +114,13 @@ func (r *Results) Digest() []byte {
 	return digest[:]
 }
 
-// Prove returns the proof of inference for the ciphertexts that [tally.Key.SeededReport] makes with this seed,
+// Prove returns the proof of inference for the ciphertexts that tallyprover.SeededReport makes with this seed,
 // whichever patients have withdrawn and whatever the noise. An exact proof takes the zero coin.
 func (r *Results) Prove(ctx context.Context, sample coin.Value, seed [32]byte, cores int) ([]byte, error) {
 	return r.ProveIn(inferenceprover.On(ctx, cores), sample, seed)
 }
 
-// Prepare is [inference.Prepare].
+// Prepare is [inferenceprover.Prepare].
 func (r *Results) Prepare() error { return inferenceprover.Prepare(r.subject) }
 
 // ProveIn is [Results.Prove] for a caller that shares its cores among proofs.

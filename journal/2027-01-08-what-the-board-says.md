@@ -26,3 +26,12 @@ Each hospital already keeps a stream to every member. Its idle pings stay 30 s a
 **A short receipt must be asked for,** since a script reads only the exit status. The browser still checks one, and calls it partly checked.
 
 **A description has paragraphs and lists, and no other markup.** A Markdown library would let an organiser put links on a member's pages.
+
+## In version 4
+
+A visit in a browser found no wrong figure, but eight places that misled. Two were decisions:
+
+- **The result comes first, in a sentence**, with what a model that ignores the patient would get, or which of two models is better. Then come the curves, and then noise and proofs.
+- **A page tells "not now" from "never".** It promises a second score only while the budget, with all that is reserved given back, could still pay for one.
+
+Each has a test in `member/web`, most of them in a browser. With `TALLYBOARD_SHOTS` set to a folder, those save pictures of their pages.

@@ -19,3 +19,9 @@ Version 1 accounts for 15,000 lines: its converter, the admission of ONNX that t
 Only a decision to stop checking such receipts in the same program would remove those.
 
 About 2,500 more lines are imported and never called: fitting bins, drawing masks, writing the Merkle tree, and opening deals. Each shares private types with code that is called, so we left them.
+
+## Speed
+
+The arithmetic was not touched, and proofs take what they took. `BenchmarkHospital` on 23,372 records, 20 proofs of each of five models, took 19.23 s of CPU before and 19.24 s after.
+The two programs ran at once on one core, so that both met the same load. Six shorter runs of that kind, with more of their time in setting up, were 0.5% to 2.1% slower.
+Runs in turn on the busy machine had medians up to 13% slower, with ranges of a quarter, which overlapped.

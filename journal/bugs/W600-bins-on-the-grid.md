@@ -26,4 +26,5 @@ Moving quantiles to the nearest midpoints was about 4% worse than that at 0.99.
 
 ## In version 3
 Such an MAE could still be 18% below the real one, outside its interval. The interval of each error now allows for every truth lying at the worse end of its row. The figure stays that on the grid: leaving it out would take the ranks of the best models alone.
+From version 4 on, such a figure is [left out](../2027-01-10-one-hospital-widens-the-noise.md).
 `score.TestEveryIntervalThatIsShownCovers` holds it to the exact truths, and fails with `-figures 2`.

@@ -18,7 +18,9 @@ An independent study measured the cost, on 2,000 panels each, with log-normal si
 Every panel of the workloads here opens whole. The study's half-year of outages lost at most three points of coverage.
 
 The audit and the checker use an exact linear program. One for each pair of hospitals would be a million at 1,000 hospitals. But hospitals in the same sums share a coefficient, so only the largest of each class need observe,
-and one that holds at most a share s of any combination leaves at least 1 − s of it, which settles nearly every pair without a program. At 988 hospitals and 150 outages it takes 0.1 s.
+and only classes that the sums tie together. Observers are tried many at once, and halved only if together they could read a hospital.
+The first version bounded each observer's share, and then tried them one by one. That took 0.1 s on the histories below, and hid its cost: with all 14 patches and 3,352 different cohorts at 988 hospitals, it took four minutes.
+It now takes 12 s there, and 5 s at 40 hospitals, once for the whole sets and once for each subgroup. The migration's slowest case went from 80 s to 16 s.
 
 ## Challenges that are running
 
@@ -46,7 +48,7 @@ These histories were made by version 3's rule, with log-normal sizes, and one ho
 | 250, 30 | 10 | 0 | 10 | 96% | 0 | 26 ms |
 | 988, 150 | 2 | 0 | 2 | 99% | 0 | 0.2 s |
 
-In each panel that changed, the old sums did expose a hospital. Twelve hospitals have room for only two cells, so any further sum is one of the first two rows of the table of options.
+After 101 different cohorts and all 14 patches, a panel of 40 kept nobody, and panels of 250 and 988 kept 46% and 71%. In each panel that changed, the old sums did expose a hospital. Twelve hospitals have room for only two cells, so any further sum is one of the first two rows of the table of options.
 
 ## What is left
 

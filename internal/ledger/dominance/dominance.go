@@ -27,7 +27,7 @@ func FindForOutsiders[H int | uint32, Sum ~[]H](sums []Sum, least, most []uint64
 	s := newSpan(sums, least)
 	return those[H](s, func(h int) bool {
 		c, enough := s.classOf[h], s.enoughFor(h, most[h])
-		return s.records[c].Cmp(enough) < 0 && s.lightestOf(c).Cmp(enough) < 0
+		return s.records[c].Cmp(enough) < 0 && s.around(c).lightest(c).Cmp(enough) < 0
 	})
 }
 
@@ -47,7 +47,6 @@ type span struct {
 	classOf  []int
 	members  [][]int // of each class, the largest first
 	isSummed []bool
-	lightest []*big.Rat // of each class, once it is known
 }
 
 func newSpan[H int | uint32, Sum ~[]H](sums []Sum, least []uint64) *span {
@@ -68,7 +67,7 @@ func newSpan[H int | uint32, Sum ~[]H](sums []Sum, least []uint64) *span {
 		for _, h := range members {
 			total.Add(total, rat(least[h]))
 		}
-		s.records, s.lightest = append(s.records, total), append(s.lightest, nil)
+		s.records = append(s.records, total)
 	}
 	// Each sum less the one before spans the same, and has few entries.
 	before := make([]int64, len(s.members))
@@ -113,13 +112,6 @@ func (s *span) enoughFor(h int, most uint64) *big.Rat {
 	return enough.Add(enough, rat(s.least[h]))
 }
 
-func (s *span) lightestOf(c int) *big.Rat {
-	if s.lightest[c] == nil {
-		s.lightest[c] = s.tableau.lightest(c)
-	}
-	return s.lightest[c]
-}
-
 // largestBeside returns the records of the largest hospital in a class, other than h. No other there could take more out.
 func (s *span) largestBeside(h, class int) *big.Rat {
 	if i := slices.IndexFunc(s.members[class], func(other int) bool { return other != h }); i >= 0 {
@@ -128,30 +120,22 @@ func (s *span) largestBeside(h, class int) *big.Rat {
 	return new(big.Rat)
 }
 
-// isExposed tries an observer from each class.
+// isExposed tries an observer from each class that the sums tie to h's.
 func (s *span) isExposed(h int, most uint64) bool {
 	c, enough := s.classOf[h], s.enoughFor(h, most)
 	if new(big.Rat).Sub(s.records[c], s.largestBeside(h, c)).Cmp(enough) >= 0 {
 		return false
 	}
-	if s.lightestOf(c).Cmp(enough) < 0 {
-		return true
+	t := s.around(c)
+	// If several observers together cannot take enough out, none of them can alone.
+	var anyCan func(classes []int) bool
+	anyCan = func(classes []int) bool {
+		without := tableau{t.rows, slices.Clone(s.records)}
+		for _, d := range classes {
+			without.records[d] = new(big.Rat).Sub(s.records[d], s.largestBeside(h, d))
+		}
+		half := len(classes) / 2
+		return without.lightest(c).Cmp(enough) < 0 && (half == 0 || anyCan(classes[:half]) || anyCan(classes[half:]))
 	}
-	for d, all := range s.records {
-		own := s.largestBeside(h, d)
-		if !s.isSummed[d] || own.Sign() == 0 {
-			continue
-		}
-		// The observer has at most own/lightest of any combination, which spares most of the exact searches.
-		left := new(big.Rat).Quo(own, s.lightestOf(d))
-		if left.Mul(left.Sub(rat(1), left), s.lightestOf(c)).Cmp(enough) >= 0 {
-			continue
-		}
-		without := tableau{s.rows, slices.Clone(s.records)}
-		without.records[d] = new(big.Rat).Sub(all, own)
-		if without.lightest(c).Cmp(enough) < 0 {
-			return true
-		}
-	}
-	return false
+	return anyCan(t.columns())
 }

@@ -40,6 +40,32 @@ func (t tableau) add(sum vector) {
 	}
 }
 
+// columns returns those that any row has, rising.
+func (t tableau) columns() (all []int) {
+	for _, row := range t.rows {
+		all = slices.AppendSeq(all, maps.Keys(row))
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// around returns the rows that shared columns tie to column c. No other could make a combination with c lighter.
+func (t tableau) around(c int) tableau {
+	part, reached := tableau{map[int]vector{}, t.records}, map[int]bool{c: true}
+	for before := -1; before < len(part.rows); {
+		before = len(part.rows)
+		for pivot, row := range t.rows {
+			if part.rows[pivot] == nil && slices.ContainsFunc(slices.Collect(maps.Keys(row)), func(j int) bool { return reached[j] }) {
+				part.rows[pivot] = row
+				for j := range row {
+					reached[j] = true
+				}
+			}
+		}
+	}
+	return part
+}
+
 // insert files a row, which has none of the pivots, under column c.
 func (t tableau) insert(row vector, c int) {
 	row = vector{}.plus(new(big.Rat).Inv(row[c]), row)
@@ -82,12 +108,14 @@ func (t tableau) improve(c int, negative []bool) bool {
 		if pivot == c {
 			continue
 		}
-		for _, direction := range []int{1, -1} {
+		// Mixing a row in adds its pivot's records, whichever way, and helps if the other columns then lose more.
+		negative[pivot] = false
+		others := t.weigh(t.rows[pivot], negative)
+		others.Sub(others, t.records[pivot])
+		if direction := -others.Sign(); others.Abs(others).Cmp(t.records[pivot]) > 0 {
 			negative[pivot] = direction < 0
-			if t.weigh(t.rows[pivot], negative).Sign() == -direction {
-				t.movePivot(pivot, firstToVanish(t.rows[c], t.rows[pivot], direction, negative))
-				return true
-			}
+			t.movePivot(pivot, firstToVanish(t.rows[c], t.rows[pivot], direction, negative))
+			return true
 		}
 	}
 	return false
@@ -95,15 +123,21 @@ func (t tableau) improve(c int, negative []bool) bool {
 
 // weigh adds up a row's records, with each column's sign as given.
 func (t tableau) weigh(row vector, negative []bool) *big.Rat {
-	total := new(big.Rat)
+	// Adding fractions one by one would reduce the sum each time, which is most of the work. The records are whole numbers.
+	sum, below, term := new(big.Int), big.NewInt(1), new(big.Int)
 	for j, x := range row {
-		term := new(big.Rat).Mul(x, t.records[j])
+		if term.Rem(below, x.Denom()).Sign() != 0 {
+			term.Quo(x.Denom(), term.GCD(nil, nil, below, x.Denom()))
+			sum.Mul(sum, term)
+			below.Mul(below, term)
+		}
+		term.Mul(term.Mul(term.Quo(below, x.Denom()), x.Num()), t.records[j].Num())
 		if negative[j] {
 			term.Neg(term)
 		}
-		total.Add(total, term)
+		sum.Add(sum, term)
 	}
-	return total
+	return new(big.Rat).SetFrac(sum, below)
 }
 
 // firstToVanish returns the column of v that reaches zero first as more of direction·row is added.

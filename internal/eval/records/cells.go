@@ -67,6 +67,9 @@ func CellsOfFiles(path string, names []string) (header []string, rows [][]string
 func readCells(file io.ReaderAt, names []string, withPoints bool) (header []string, rows [][]string, _ error) {
 	b := &builder{set: new(Set), room: math.MaxInt64, mostBytes: math.MaxInt64}
 	_, err := readRows(file, b, names, func(found []string) (columns []column, _ error) {
+		if !slices.ContainsFunc(found, func(name string) bool { return slices.Contains(names, name) }) {
+			return nil, absent(names[0], found, names)
+		}
 		for i, name := range found {
 			header = append(header, withStrayBytes(name))
 			isNamed := slices.Contains(names, name)

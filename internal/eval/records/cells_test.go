@@ -58,3 +58,11 @@ func TestANoteOfTwoLinesIsToldFromRowsBetweenStrayMarks(t *testing.T) {
 		}
 	}
 }
+
+func TestATitleAboveATableOfFilesIsNamed(t *testing.T) {
+	for _, title := range []string{"Cohort export\n", "Cohort export,\n"} {
+		if _, _, _, err := CellsOfFiles(csvFile(t, title+"id,scan\n1,a.npy\n"), []string{"scan"}); err == nil || !strings.Contains(err.Error(), "no title") {
+			t.Errorf("%q: got %v", title, err)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from pathlib import Path
 
 import tallyboard
@@ -25,7 +26,7 @@ def rehearsal(folder: Path, challenge: Path, *, exact: bool = False) -> Iterator
     with subprocess.Popen([sys.executable, "-m", *command.split()], cwd=folder, stdout=subprocess.PIPE) as up:
         try:
             assert up.stdout
-            about = json.loads(b"".join(iter(up.stdout.readline, b"}\n")) + b"}")
+            about = json.loads(b"".join(takewhile(lambda line: line != b"}\n", up.stdout)) + b"}")
             if "error" in about:
                 raise tallyboard.TallyboardError(about["error"])
             yield tallyboard.Client(trust=folder / about["trust"], key=folder / about["team_keys"][0])

@@ -85,14 +85,15 @@ func TestATimeOrANumberThatRunsTheWrongWayIsNamed(t *testing.T) {
 
 // A normal approximation would stop the second of these about as often as its one event has a rare low score.
 func TestAnUnrelatedOutputLosesNoMoreOftenThanIsStated(t *testing.T) {
-	const samples, deals, records = 4000, 49, 100
-	random := rand.New(rand.NewPCG(1, 2))
+	const samples, deals, records = 20_000, 49, 50
+	var random *rand.Rand
 	for name, c := range map[string]struct{ truth, score func(record int) float64 }{
 		"no ties":                   {func(int) float64 { return random.Float64() }, func(int) float64 { return random.Float64() }},
 		"one event, and tied risks": {func(i int) float64 { return one(i == 0) }, func(int) float64 { return one(random.IntN(20) > 0) }},
 		"a common event":            {func(i int) float64 { return one(i > 9) }, func(int) float64 { return random.Float64() }},
 	} {
 		lost := 0
+		random = rand.New(rand.NewPCG(1, 2))
 		for range samples {
 			var r ranking
 			for i := range records {

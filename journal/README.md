@@ -237,3 +237,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [one-page-to-accept](2027-01-10-one-page-to-accept.md) | why every operator accepts that a model may recognise its hospital, what the fingerprint covers, and which columns are refused |
 | [one-hospital-is-no-cover](2027-01-10-one-hospital-is-no-cover.md) | the limit of 75% against a hospital that subtracts its own results, and what becomes of challenges that are running |
 | [one-set-of-rules](2027-01-10-one-set-of-rules.md) | why old rules are never run, what the one migration must do, and how submissions before a final are ordered |
+| [patience](2027-01-10-patience.md) | why a score makes no patch, a hospital is gone after six hours, and first scores leave the spare budget |

@@ -16,7 +16,7 @@ func awayFromAScore() (*stage, time.Duration) {
 	number := s.saveWithout(10, 9)
 	s.wait(time.Minute, s.sealed(number))
 	s.PretendToPublish(number)
-	return s, time.Duration(form.LastingMs(s.status(number).Spec)) * time.Millisecond
+	return s, time.Duration(form.PatienceMs(s.status(number).Spec)) * time.Millisecond
 }
 
 func (s *stage) hasGone() bool { return len(lt.Must(s.View().Panel("sepsis/test")).Gone) > 0 }
@@ -70,5 +70,47 @@ func TestAHospitalThatHasRetiredAChallengeIsNotWaitedForAndIsGone(t *testing.T) 
 	say("sepsis")
 	if !s.sealed(number)() {
 		t.Error("a score still waits after it has left again")
+	}
+}
+
+// Each of twelve restarts outlasts three scores. Two hospitals then stay away for good.
+func TestBriefAbsencesLeaveThePatchesForOneThatLasts(t *testing.T) {
+	s := newStage(20, nil)
+	scoreWithout := func(away ...uint32) *wire.Seal {
+		number := s.save([]string{"ada", "bob"}[s.models%2])
+		s.report(number, firstSeats(20, away...)...)
+		s.wait(time.Minute, s.sealed(number))
+		s.serve(nil, firstSeats(20, away...)...)
+		return s.Tally(number).Seal
+	}
+	for restart := range uint32(12) {
+		seat := restart * 7 % 20
+		for range 3 {
+			scoreWithout(seat)
+		}
+		s.Accept(s.Working(lt.HospitalName(seat)))
+		s.serve(nil, firstSeats(20)...)
+	}
+	if patches := lt.Must(s.View().Panel("sepsis/test")).Patches; len(patches) > 0 {
+		t.Errorf("the restarts took the patches %v", patches)
+	}
+	cells := lt.Must(s.View().Panel("sepsis/test")).Cells
+	gone := []uint32{cells[0].Seats[0], cells[1].Seats[0]}
+	brief := scoreWithout(gone...).Cohort
+	s.Rest((6 * time.Minute).Milliseconds())
+	s.serve(nil, firstSeats(20, gone...)...)
+	if lasting := scoreWithout(gone...).Cohort; len(brief) != 10 || len(lasting) != 15 {
+		t.Errorf("without two hospitals a score covers %d at first, and %d once they are gone", len(brief), len(lasting))
+	}
+}
+
+func TestByDefaultAHospitalIsGoneAfterSixHours(t *testing.T) {
+	s := newStage(10, func(spec *wire.ChallengeSpec) { spec.PatienceMs = 0 })
+	s.wait(time.Minute, s.sealed(s.saveWithout(10, 9)))
+	s.Rest((6*time.Hour - time.Minute).Milliseconds())
+	early := s.hasGone()
+	s.Rest(time.Minute.Milliseconds())
+	if early || !s.hasGone() {
+		t.Errorf("a minute before six hours it is gone: %t; and then: %t", early, s.hasGone())
 	}
 }

@@ -300,6 +300,7 @@ func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 	spec := s.Spec(name)
 	spec.MinHospitals = uint32(number(c.option("k", "5")))
 	spec.SilenceMs, spec.StallMs = uint32(millis(c.option("silence", "10s"))), uint32(millis(c.option("stall", "60s")))
+	spec.PatienceMs = 5 * spec.StallMs
 	spec.FinalPatienceMs = uint32(millis(c.option("final", "0s")))
 	spec.FinalShortlist = uint32(number(c.option("shortlist", "0")))
 	for name, timeMs := range map[string]*int64{"opens": &spec.OpensMs, "closes": &spec.ClosesMs} {

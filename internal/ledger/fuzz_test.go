@@ -30,6 +30,7 @@ var theLive = sync.OnceValue(func() *live {
 	c := ledgertest.New(4)
 	spec := c.Spec("sepsis")
 	spec.SilenceMs, spec.StallMs = 2000, 3000
+	spec.PatienceMs = 5 * spec.StallMs
 	c.Launch(spec, slices.Repeat([]uint64{10}, 10), "ada")
 	c.Pass(ledgertest.ChallengeMotion(c.Spec("stroke")), c.HospitalMotion("h10"))
 	c.Pretend("ada", "sepsis", "1")

@@ -12,7 +12,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func shortTimers(spec *wire.ChallengeSpec) { spec.SilenceMs, spec.StallMs = 4000, 4000 }
+func shortTimers(spec *wire.ChallengeSpec) {
+	spec.SilenceMs, spec.StallMs, spec.PatienceMs = 4000, 4000, 20_000
+}
 
 // isAtRest reports whether an empty block would change nothing, so that real members would make none.
 func (s *stage) isAtRest() bool { return bytes.Equal(s.At.Root, s.Clone().Block().Checkpoint.Root) }

@@ -96,7 +96,7 @@ func (c *contest) publish(t *wire.Tally) {
 
 // idle lets an absence last.
 func (c *contest) idle() {
-	c.Rest(form.LastingMs(c.spec))
+	c.Rest(form.PatienceMs(c.spec))
 	c.settle()
 }
 

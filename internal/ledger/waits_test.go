@@ -155,7 +155,7 @@ func TestAFinalThatWasPassedWithWiderNoiseNeedsNoMoreHospitalsThanBefore(t *test
 
 // G6. The last hospital has left sepsis, and is heard only when it reports in the other challenge.
 func TestAHospitalThatWorksOnlyElsewhereIsGoneInTheEnd(t *testing.T) {
-	s := newStage(10, func(spec *wire.ChallengeSpec) { spec.SilenceMs, spec.StallMs = 4000, 8000 })
+	s := newStage(10, func(spec *wire.ChallengeSpec) { spec.SilenceMs, spec.StallMs, spec.PatienceMs = 4000, 8000, 40_000 })
 	s.Launch(s.Spec("other"), equalSets(10, 100), "eve")
 	before := s.Pretend("ada", "sepsis", "before")
 	for i := range 8 {

@@ -115,6 +115,7 @@ func TestASecondScoreThatWaitedForAGoneHospitalMayLackARevokedOnesCell(t *testin
 	c := ledgertest.New(1)
 	spec := c.Spec("sepsis")
 	spec.SilenceMs, spec.StallMs = 4000, 4000
+	spec.PatienceMs = 5 * spec.StallMs
 	c.Launch(spec, []uint64{20, 20, 20, 20, 20, 10, 10, 10, 10, 10}, "ada")
 	report := func(number uint64, from, to uint32) {
 		vouch := new(wire.Vouch)

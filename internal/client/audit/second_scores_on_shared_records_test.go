@@ -53,6 +53,7 @@ func TestASecondScoreOnSharedRecordsIsWiderAndPassesTheAudit(t *testing.T) {
 	scoreWithout(c, "sepsis", true, 0)
 	scoreWithout(c, "sepsis", true, 1)
 	scoreWithout(c, "sepsis", false, 0, 1)
+	c.Rest(form.PatienceMs(c.Spec("sepsis")))
 	scoreWithout(c, "sepsis", true, 0, 1)
 
 	spec := c.Spec("later")

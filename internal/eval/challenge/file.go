@@ -108,6 +108,7 @@ type File struct {
 
 	Silence       string `toml:"silence,omitempty" json:"silence"`
 	Stall         string `toml:"stall,omitempty" json:"stall"`
+	Patience      string `toml:"patience,omitempty" json:"patience,omitempty"`
 	MaxModelBytes uint32 `toml:"max_model_bytes,omitzero" json:"max_model_bytes"`
 	MaxModelCost  uint64 `toml:"max_model_cost,omitzero" json:"max_model_cost"`
 
@@ -185,6 +186,13 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	spec.StallMs, err = milliseconds("stall", f.Stall, stall)
 	if err != nil {
 		return nil, err
+	}
+	patienceMs, err := milliseconds("patience", f.Patience, time.Duration(form.PatienceMs(spec))*time.Millisecond)
+	if err != nil {
+		return nil, err
+	}
+	if int64(patienceMs) != form.PatienceMs(spec) { // the terms leave the default out, so that an earlier file gives the same ones
+		spec.PatienceMs = max(patienceMs, 1) // too short, where 0 would mean the default
 	}
 	if err := f.setTimes(spec); err != nil {
 		return nil, err
@@ -304,6 +312,9 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		RareShare:          float64(spec.RarePerMille) / 1000,
 		Scales:             scalesOf(spec),
 		DefaultScale:       defaultScaleOf(spec),
+	}
+	if spec.PatienceMs != 0 {
+		f.Patience = (time.Duration(spec.PatienceMs) * time.Millisecond).String()
 	}
 	f.putTargets(spec.Targets)
 	return f

@@ -52,7 +52,7 @@ func (q *inquiry) checkRescoring() {
 	}
 }
 
-// mayBeGone reports whether, while a tally was collecting, a hospital of its panel had been faulty for five stall times.
+// mayBeGone reports whether, while a tally was collecting, a hospital of its panel had been faulty for its patience.
 func (q *inquiry) mayBeGone(t *wire.Tally) bool {
 	p, ended := q.Ledger.Panels[t.Panel], q.reached(cmp.Or(t.Dropped, t.Seal.GetAt())).Add(clockSlack)
 	return slices.ContainsFunc(q.Schedule.Faults, func(f Fault) bool {
@@ -61,7 +61,7 @@ func (q *inquiry) mayBeGone(t *wire.Tally) bool {
 				f.From = before.From
 			}
 		}
-		f.From, f.To = f.From.Add(5*p.stall()), f.To.Add(returnTime)
+		f.From, f.To = f.From.Add(cmp.Or(time.Duration(p.Spec.GetPatienceMs())*time.Millisecond, 6*time.Hour)), f.To.Add(returnTime)
 		isSeated := slices.ContainsFunc(p.Seats, func(s *wire.Seat) bool { return s.Hospital == f.Node })
 		return isSeated && f.From.Before(f.To) && f.overlaps(timeOf(t.Saved), ended)
 	})

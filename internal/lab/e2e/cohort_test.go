@@ -209,7 +209,7 @@ func TestLatecomersJoinFiveAtATime(t *testing.T) {
 // F441. Nothing is sent after the score, so the members must wake the ledger themselves.
 func TestAHospitalIsGoneOnALedgerThatIsOtherwiseAtRest(t *testing.T) {
 	k := newTask("sepsis", 10)
-	k.file.Silence, k.file.Stall = "4s", "4s"
+	k.file.Silence, k.file.Stall, k.file.Patience = "4s", "4s", "20s"
 	c := start(t, setup{tasks: []*task{k}})
 	c.Hospitals[3].Kill()
 	c.submit(k.linear(1))

@@ -59,7 +59,7 @@ func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
 func TestABoardFollowsAHospitalThatStaysAwayAndReturns(t *testing.T) {
 	const hospitals, away, lasting = 10, 9, 50 * time.Second
 	k := newTask("sepsis", hospitals)
-	k.file.Stall, k.file.RankBy = "10s", "accuracy"
+	k.file.Stall, k.file.Patience, k.file.RankBy = "10s", lasting.String(), "accuracy"
 	c := start(t, setup{tasks: []*task{k}, patience: 6 * time.Minute})
 	for _, seed := range []int{2, 3, 1, 4, 5} {
 		c.score(c.submit(k.linear(seed)))

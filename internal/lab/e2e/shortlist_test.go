@@ -48,13 +48,18 @@ func withShortlist(teams uint32) func(*challenge.File) {
 
 func TestAFinalForAShortlist(t *testing.T) {
 	c, public, blind, closes := openWithFinal(t, patience, withShortlist(2))
-	sent := []submission{c.submitAs(0, public.linear(1)), c.submitAs(1, public.linear(2)), c.submitAs(2, public.linear(3))}
+	sent := []submission{c.submitAs(0, public.linear(1)), c.submitAs(1, public.linear(2))}
 	c.scoreOver(5, sent...)
+	c.Hospitals[0].Kill()
+	sent = append(sent, c.submitAs(2, public.linear(3)))
 	shortlist := []string{"final", "shortlist", "--challenge", "sepsis", "--key", c.OrganiserKey()}
 	c.expect("name its shortlist after that", append(shortlist, c.Teams[0].Name)...)
 	c.skipToward(closes)
 	c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed })
 	c.expect("waits for the organiser to name at most 2 teams", "final", "show", "--challenge", "sepsis")
+	c.expect("1 scores are still on their way, and may change the order; wait for them", shortlist...)
+	c.restart(c.Hospitals[0])
+	c.scoreOver(5, sent[2])
 
 	ranked := lt.Must(c.Client.Leaderboard(c.ctx, "sepsis")).Groups[0].Scores
 	leaders := []string{ranked[0].Team, ranked[1].Team}

@@ -215,6 +215,8 @@ func checkSettings(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("with %d hospitals, its receipts would be too large; lower min_hospitals, or use fewer subgroups", spec.MinHospitals)
 	case spec.SilenceMs < minTimerMs || spec.StallMs < spec.SilenceMs || spec.StallMs > MaxTimerMs:
 		return fmt.Errorf("silence must be at least %d s, and stall from that to %d s", minTimerMs/1000, MaxTimerMs/1000)
+	case PatienceMs(spec) < minTimerMs || PatienceMs(spec) > maxPatienceMs:
+		return errors.New("patience must be from 2 s to 720 hours")
 	case spec.MaxModelBytes < 1 || spec.MaxModelBytes > MaxModelBytes:
 		return fmt.Errorf("max_model_bytes must be from 1 to %d", MaxModelBytes)
 	case spec.MaxModelCost < 1:
@@ -315,7 +317,10 @@ func SameButForAmendments(a, b *wire.ChallengeSpec) bool {
 	return proto.Equal(a, b)
 }
 
-const lastingStalls = 5
+// The patience of a challenge whose terms state none, and the most that they can.
+const defaultPatienceMs, maxPatienceMs = 6 * 3_600_000, 30 * 24 * 3_600_000
 
-// LastingMs returns how long a hospital can be absent before a board moves on without it.
-func LastingMs(spec *wire.ChallengeSpec) int64 { return lastingStalls * int64(spec.StallMs) }
+// PatienceMs returns how long a hospital can be absent before it is gone, and a board moves on without it.
+func PatienceMs(spec *wire.ChallengeSpec) int64 {
+	return int64(cmp.Or(spec.PatienceMs, defaultPatienceMs))
+}

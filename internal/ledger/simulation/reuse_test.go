@@ -106,6 +106,7 @@ func (r *reuse) govern() (entries [][]byte) {
 func (r *reuse) drawTerms() *wire.ChallengeSpec {
 	spec := r.Spec(fmt.Sprint("c", len(r.admitted)))
 	spec.SilenceMs, spec.StallMs = silenceMs, silenceMs
+	spec.PatienceMs = 5 * spec.StallMs
 	later := len(r.admitted) > 0
 	if later {
 		spec.SameRecordsAs = r.admitted[0]

@@ -37,10 +37,9 @@ func seeds(usual uint64, failed ...uint64) (seeds []uint64) {
 	return append(seeds, failed...)
 }
 
-// In the two seeds that are added, a seal follows one that made a patch in the same block.
 func TestSchedules(t *testing.T) {
 	playAll(t, seeds(200, 411, 423), kind{}, "quotas used up", "days changed", "cells split", "cells of latecomers", "tallies held", "hospitals silent", "hospitals stalled", "lies recorded",
-		"seals after another changed a patched panel", "submissions scored again")
+		"submissions scored again")
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {

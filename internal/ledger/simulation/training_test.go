@@ -24,6 +24,7 @@ func policyOf(rounds uint64, teams ...string) *wire.Policy {
 func (s *start) launchTraining(hospitals int) {
 	spec := s.c.Spec(joint)
 	spec.SilenceMs, spec.StallMs = silenceMs, stallMs
+	spec.PatienceMs = 5 * spec.StallMs
 	s.c.Pass(ledgertest.ChallengeMotion(spec))
 	entries := [][]byte{s.c.Invite(joint, teams[0]), s.c.Invite(joint, teams[1])}
 	for seat := range uint32(hospitals) {

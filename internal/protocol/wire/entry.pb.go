@@ -2077,6 +2077,7 @@ type ChallengeSpec struct {
 	Sample             *Sample     `protobuf:"bytes,32,opt,name=sample,proto3" json:"sample,omitempty"`
 	Groupings          []*Grouping `protobuf:"bytes,33,rep,name=groupings,proto3" json:"groupings,omitempty"`
 	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
+	PatienceMs         uint32      `protobuf:"varint,4100,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`                         // how long a hospital can be absent before it is gone; 0 for six hours
 	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
 	FinalShortlist     uint32      `protobuf:"varint,2701,opt,name=final_shortlist,json=finalShortlist,proto3" json:"final_shortlist,omitempty"`             // if not 0, the final waits for its organiser to name at most so many teams
 	Noise              *Noise      `protobuf:"bytes,80,opt,name=noise,proto3" json:"noise,omitempty"`                                                        // unset if scores are exact counts
@@ -2335,6 +2336,13 @@ func (x *ChallengeSpec) GetGroupings() []*Grouping {
 func (x *ChallengeSpec) GetMinSubgroupRecords() uint32 {
 	if x != nil {
 		return x.MinSubgroupRecords
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
 	}
 	return 0
 }
@@ -6105,7 +6113,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xc5\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xe7\n" +
 	"\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -6143,7 +6151,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x11earlier_closes_ms\x18y \x03(\x03R\x0fearlierClosesMs\x12-\n" +
 	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
 	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
-	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
+	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12 \n" +
+	"\vpatience_ms\x18\x84  \x01(\rR\n" +
+	"patienceMs\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12(\n" +
 	"\x0ffinal_shortlist\x18\x8d\x15 \x01(\rR\x0efinalShortlist\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +

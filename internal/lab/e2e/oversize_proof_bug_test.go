@@ -42,8 +42,8 @@ func TestALatecomerCanSendTheProofOfAPendingSubmission(t *testing.T) {
 	k.file.Inference = ""
 	large, random := k.sets[4], rand.New(rand.NewPCG(3, 4))
 	for h, set := range k.sets {
-		// The others must hold a quarter of the records between them.
-		for set.Len() < records/12+1 || (set == large && set.Len() < records) {
+		// Any three of the others must hold a third as many as it does.
+		for set.Len() < records/9+1 || (set == large && set.Len() < records) {
 			for range features {
 				set.Features = append(set.Features, float32(random.IntN(17)-8))
 			}

@@ -27,7 +27,7 @@ func FindForOutsiders[H int | uint32, Sum ~[]H](sums []Sum, least, most []uint64
 	s := newSpan(sums, least)
 	return those[H](s, func(h int) bool {
 		c, enough := s.classOf[h], s.enoughFor(h, most[h])
-		return s.records[c].Cmp(enough) < 0 && s.around(c).lightest(c).Cmp(enough) < 0
+		return s.records[c].Cmp(enough) < 0 && s.partWith(c).lightest(c).Cmp(enough) < 0
 	})
 }
 
@@ -47,10 +47,11 @@ type span struct {
 	classOf  []int
 	members  [][]int // of each class, the largest first
 	isSummed []bool
+	parts    map[int]tableau // by class, once known; each search there starts where the last one ended
 }
 
 func newSpan[H int | uint32, Sum ~[]H](sums []Sum, least []uint64) *span {
-	s := &span{tableau: tableau{rows: map[int]vector{}}, least: least, classOf: make([]int, len(least)), members: [][]int{nil}, isSummed: []bool{false}}
+	s := &span{tableau: tableau{rows: map[int]vector{}}, parts: map[int]tableau{}, least: least, classOf: make([]int, len(least)), members: [][]int{nil}, isSummed: []bool{false}}
 	for h := range least {
 		s.members[0] = append(s.members[0], h)
 	}
@@ -112,6 +113,16 @@ func (s *span) enoughFor(h int, most uint64) *big.Rat {
 	return enough.Add(enough, rat(s.least[h]))
 }
 
+func (s *span) partWith(c int) tableau {
+	if _, known := s.parts[c]; !known {
+		part := s.around(c)
+		for _, d := range part.columns() {
+			s.parts[d] = part
+		}
+	}
+	return s.parts[c]
+}
+
 // largestBeside returns the records of the largest hospital in a class, other than h. No other there could take more out.
 func (s *span) largestBeside(h, class int) *big.Rat {
 	if i := slices.IndexFunc(s.members[class], func(other int) bool { return other != h }); i >= 0 {
@@ -126,7 +137,7 @@ func (s *span) isExposed(h int, most uint64) bool {
 	if new(big.Rat).Sub(s.records[c], s.largestBeside(h, c)).Cmp(enough) >= 0 {
 		return false
 	}
-	t := s.around(c)
+	t := s.partWith(c)
 	// If several observers together cannot take enough out, none of them can alone.
 	var anyCan func(classes []int) bool
 	anyCan = func(classes []int) bool {

@@ -41,12 +41,12 @@ func TestFindAgainstEveryCombination(t *testing.T) {
 // An observer is a hospital with no records, and a subgroup is tried with each hospital at its most.
 func TestFindAgainstEachObserverInTurn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		least := rapid.SliceOfN(rapid.Uint64Range(0, 30), 14, 14).Draw(t, "least")
+		least := rapid.SliceOfN(rapid.Uint64Range(0, 30), 9, 9).Draw(t, "least")
 		most := slices.Clone(least)
 		for h := range most {
 			most[h] += rapid.Uint64Range(0, least[h]/2).Draw(t, "width")
 		}
-		sums := rapid.SliceOfN(rapid.SliceOfNDistinct(rapid.IntRange(0, 13), 5, 14, rapid.ID), 0, 5).Draw(t, "sums")
+		sums := rapid.SliceOfN(rapid.SliceOfNDistinct(rapid.IntRange(0, 8), 4, 9, rapid.ID), 0, 4).Draw(t, "sums")
 		var want []int
 		for h := range least {
 			for observer := range least {

@@ -114,3 +114,24 @@ func TestChallengesOnRecordsWithAWeakCellGoOnWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRoundAndNoPostponedFinalistIsSummedOverExposedHospitals(t *testing.T) {
+	for version := 1; version <= 3; version++ {
+		c := lt.Stored(version, "two-large-job").Migrate()
+		round := c.Tally(3)
+		countReports(c, seatsUpTo(0, 5), round.Number)
+		if _, exposed := told(c, "sepsis/training"); c.Tally(3).Seal != nil || c.Job(round.Job).GetStopped() != wire.Cause_CAUSE_SPLIT || len(exposed) != 2 {
+			t.Errorf("from version %d, the round is %v, the job %v, and %v are exposed", version, c.Tally(3), c.Job(round.Job).GetStopped(), exposed)
+		}
+
+		c = lt.Stored(version, "two-large-final")
+		if c.Tally(4).Dropped != nil {
+			t.Fatalf("version %d had dropped the finalist itself", version)
+		}
+		c.Migrate()
+		countReports(c, seatsUpTo(0, 5), 4)
+		if _, exposed := told(c, "sepsis/final"); c.Tally(4).Seal != nil || c.Tally(4).Dropped == nil || len(exposed) != 2 {
+			t.Errorf("from version %d, the finalist is %v, and %v are exposed", version, c.Tally(4), exposed)
+		}
+	}
+}

@@ -94,14 +94,14 @@ func (r *Record) recordsIn(t *wire.Tally) (records uint64) {
 
 // hasEveryone reports whether a panel can sum all the hospitals in its history. Otherwise its widest cohort need not hold a narrower one.
 func (r *Record) hasEveryone(panel string) bool {
-	return !r.hasRevoked(panel) && r.panels[panel].GetSharedHistory() == ""
+	return !r.hasLostAny(panel) && r.panels[panel].GetSharedHistory() == ""
 }
 
 func isWider(cohort, than []uint32) bool {
 	return len(cohort) > len(than) && !slices.ContainsFunc(than, func(seat uint32) bool { return !slices.Contains(cohort, seat) })
 }
 
-// hasRevoked reports whether a hospital on a panel has been revoked, so that no cohort can be everyone.
-func (r *Record) hasRevoked(panel string) bool {
-	return slices.ContainsFunc(r.panels[panel].GetSeats(), func(seat *wire.Seat) bool { return r.revoked[seat.Hospital] })
+// hasLostAny reports whether a hospital on a panel has been revoked or excluded, so that no cohort can be everyone.
+func (r *Record) hasLostAny(panel string) bool {
+	return slices.ContainsFunc(r.panels[panel].GetSeats(), func(seat *wire.Seat) bool { return r.revoked[seat.Hospital] || seat.Excluded })
 }

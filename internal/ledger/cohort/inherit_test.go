@@ -13,7 +13,8 @@ func churn(t *rapid.T, r Rule, h History, absences int) (_ History, sums [][]int
 		present := allBut(rapid.SliceOfN(rapid.IntRange(0, len(r.Records)-1), 0, 2).Draw(t, "absent")...)
 		for range 2 {
 			var sum []int
-			if sum, h, _, _ = r.ChooseAndPatch(h, present); sum != nil {
+			sum, h, _, _ = r.ChooseAndPatch(h, present)
+			if sum != nil {
 				sums = append(sums, sum)
 			}
 		}

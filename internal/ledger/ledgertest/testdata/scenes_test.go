@@ -263,3 +263,30 @@ func TestWeakCell(t *testing.T) {
 	c.Accept(c.Invite("stroke", "ada"), c.Open("stroke"))
 	c.store("weak-cell")
 }
+
+// Two large hospitals have had a round of a job summed. In the second scene their final is sealed, and has postponed tally 4.
+func TestTwoLargeInAJobAndAFinal(t *testing.T) {
+	c, records := New(4), []uint64{500, 500, 12, 12, 12}
+	c.Pass(ChallengeMotion(c.Spec("sepsis")))
+	var names []string
+	for seat, n := range records {
+		names = append(names, HospitalName(uint32(seat)))
+		c.Pass(c.HospitalMotion(names[seat]))
+		c.Accept(c.EnrolTraining(names[seat], "sepsis", n), c.Consent(names[seat], "sepsis", &wire.Policy{AnyTeam: true, Budget: 10e9}))
+	}
+	c.Accept(c.Invite("sepsis", "ada"), c.Open("sepsis"))
+	c.PlayRounds(c.Start("ada", JobSpec("sepsis", 3, 1e8)), 2)
+	c.store("two-large-job")
+
+	c = New(4)
+	spec := c.Spec("sepsis")
+	spec.ClosesMs, spec.FinalPatienceMs = c.At.TimeMs+60_000, spec.StallMs
+	c.Launch(spec, records, "ada", "bob")
+	c.Pretend("ada", "sepsis", "a")
+	c.Pretend("bob", "sepsis", "b")
+	c.BlockAt(spec.ClosesMs, 0)
+	c.madeUp(3, 5)
+	c.wait(600_000, func() bool { return c.Tally(3).Seal != nil }, names...)
+	c.PretendToPublish(3)
+	c.store("two-large-final")
+}

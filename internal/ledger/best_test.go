@@ -29,10 +29,8 @@ type race struct {
 
 const racePatients = 2000
 
-func newRace(ease []uint64) *race { return newRaceOn(lt.New(4), ease) }
-
-func newRaceOn(c *lt.Consortium, ease []uint64) *race {
-	r := &race{stage: &stage{Consortium: c}, ease: ease, skill: map[uint64]uint64{}}
+func newRace(ease []uint64) *race {
+	r := &race{stage: &stage{Consortium: lt.New(4)}, ease: ease, skill: map[uint64]uint64{}}
 	spec := r.Spec("sepsis")
 	spec.ClosesMs = lt.Founded.Add(6 * time.Hour).UnixMilli()
 	r.Launch(spec, equalSets(len(ease), racePatients), "ada", "bob", "eve")
@@ -201,7 +199,7 @@ func TestAResultMovesOnlyForHospitalsThatItLacks(t *testing.T) {
 	}
 	for name, change := range changes {
 		for _, oneIsGone := range []bool{false, true} {
-			r := newRaceOn(lt.New(4), make([]uint64, 10))
+			r := newRace(make([]uint64, 10))
 			if oneIsGone {
 				r.away = []uint32{9}
 			}
@@ -241,12 +239,6 @@ func TestASubmissionThatIsScoredLongAfterTheCloseStillCounts(t *testing.T) {
 	if group, by := r.first(); by["ada"] != strong || by["bob"] != middling {
 		t.Errorf("the first group has %v, over %v", by, group.Hospitals)
 	}
-}
-
-func (r *race) stateMerits() {
-	r.StateMerits(func(t *wire.Tally) int64 {
-		return board.Merit(r.scores[slices.IndexFunc(r.scores, func(s *score.Score) bool { return s.Tally == t.Number })], "accuracy")
-	})
 }
 
 func (r *race) addFiveLatecomers() {

@@ -630,7 +630,7 @@ func (x *Failure) GetHasNoCoin() bool {
 	return false
 }
 
-// Form is a ledger.Form for a submission.
+// Form is a form.Form for a submission.
 type Form struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consortium    []byte                 `protobuf:"bytes,1,opt,name=consortium,proto3" json:"consortium,omitempty"`

@@ -306,7 +306,7 @@ test-outcomes: venv
 test-pruning: runtime
 	go test -count=1 -timeout 35m ./internal/lab/e2e -run Pruned -pruning
 
-# A member's start, and its return from a lost disk, on a ledger that is made quickly. It needs about 4 GB of disk.
+# A member's start, its return from a lost disk, and an upgrade from version 3, on a ledger that is made quickly. It needs about 4 GB of disk.
 SCORES ?= 100000
 .PHONY: bench-age
 bench-age: runtime

@@ -238,3 +238,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [one-hospital-is-no-cover](2027-01-10-one-hospital-is-no-cover.md) | the limit of 75% against a hospital that subtracts its own results, and what becomes of challenges that are running |
 | [one-set-of-rules](2027-01-10-one-set-of-rules.md) | why old rules are never run, what the one migration must do, and how submissions before a final are ordered |
 | [patience](2027-01-10-patience.md) | why a score makes no patch, a hospital is gone after six hours, and first scores leave the spare budget |
+| [upgrading-without-old-rules](2027-01-10-upgrading-without-old-rules.md) | how members that were killed at different heights agree on a base, and how long scoring pauses |

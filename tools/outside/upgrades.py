@@ -8,7 +8,7 @@ import operators
 from consortium import each, read, until
 from history import references
 from promises import describe, promise
-from scenarios import SHARP_NOISE, churn, expect, scenario, usual_start
+from scenarios import SHARP_NOISE, churn, scenario, usual_start
 from selftest import caught_by
 
 VERSION_1 = "821eeec4"
@@ -56,7 +56,6 @@ def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered
     c.history.write("upgrade")
     c.may_exit.add(c.hospitals[-1])
     start_members(others, ends)
-    clients.approve(rng.sample(c.members, c.quorum), "rules", 2, **expect("304", "conflict" if recovered else None))  # a recovery makes that switch
     churn(c, rng, 6, members=[1, members], longest=2)
     with c.fault("stopped", c.hospitals[-1:]):
         c.programs.clear()

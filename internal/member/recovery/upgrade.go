@@ -264,12 +264,13 @@ func (u *Upgrade) Recover(ctx context.Context, request *wire.RecoverRequest) (*w
 	if err != nil {
 		return nil, err
 	}
-	_, unsafe := s.safeBase(u.changing)
-	if s.signedUpgrade(u.Known()) != nil || (unsafe == nil && !s.hasOtherSignatures()) {
-		return nil, wire.Refuse(wire.Reason_REASON_REPLAYED, "there is nothing to recover: the members are upgrading the ledger by themselves")
-	}
+	isSigned := s.signedUpgrade(u.Known()) != nil
 	if err := s.leaveOut(request.Without, u.Key.Public()); err != nil {
 		return nil, err
+	}
+	// Those that are left out do not count, since a liar may show the base and never sign.
+	if _, unsafe := s.safeBase(u.changing); isSigned || (unsafe == nil && !s.hasOtherSignatures()) {
+		return nil, wire.Refuse(wire.Reason_REASON_REPLAYED, "there is nothing to recover: the members are upgrading the ledger by themselves")
 	}
 	plan, decided, err := s.operatorsPlan()
 	if err != nil {

@@ -16,6 +16,8 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -129,5 +131,33 @@ func TestACopyOfAFolderShowsNoSignatureFromBeforeIt(t *testing.T) {
 	m.step(0)
 	if m.running[0].Standing().Plan != nil {
 		t.Error("a copy answers for what its member has run")
+	}
+}
+
+// The liar says that it holds the base, so the others sign and shut the earlier program out. It then never signs.
+func TestOperatorsCanLeaveOutAMemberThatNeverSigns(t *testing.T) {
+	m := stopWith(t, func(*wire.Tally) {})
+	lt.Must(0, original.Unstamp(m.dirs[2]))
+	m.start(0, 1, 2, 3)
+	honest, liar := []int{0, 1, 2}, m.Trust.Latest().Members[3].Card.Name
+	for _, id := range honest {
+		m.step(id)
+	}
+	if _, err := m.running[0].Recover(t.Context(), new(wire.RecoverRequest)); err == nil {
+		t.Error("operators are offered a plan while all may yet sign")
+	}
+	request := &wire.RecoverRequest{Without: []string{liar}}
+	status, err := m.running[0].Recover(t.Context(), request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Sign = identity.Fingerprint(checkpoint.PlanID(status.Plan))
+	for _, id := range honest {
+		lt.Must(m.running[id].Recover(t.Context(), request))
+	}
+	for _, id := range honest {
+		if err := m.step(id); !errors.Is(err, ErrStartAgain) {
+			t.Errorf("member %d gives %v", id, err)
+		}
 	}
 }

@@ -57,6 +57,9 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 		file.Noise.Withdrawals = uint32(c.Withdrawals)
 		w.divideBudget(challenge, file.Noise)
 	}
+	if c.Patience > 0 {
+		file.Patience = c.Patience.Duration().String()
+	}
 	if c.Final {
 		file.Closes = &challengefile.Time{Time: distantClose}
 	}

@@ -96,6 +96,7 @@ func (w *Workload) validateChallenges(p *problems) {
 		p.require(c.Sample == 0 || c.ProveInference, key+"sample", "goes with prove_inference")
 		within(p, key+"sample", c.Sample, 0, maxRecords)
 		within(p, key+"withdrawals", c.Withdrawals, 0, maxRecords)
+		within(p, key+"patience_s", c.Patience, 0, maxSeconds)
 		oneOf(p, key+"loss", c.Loss, "", Brier, LogLoss, Cost)
 		p.require(c.Withdrawals == 0 || c.Noise, key+"withdrawals", "goes with noise")
 		p.require(c.Loss == "" || (c.Noise && c.Classes == 2 && c.Ciphertexts >= 12), key+"loss", "goes with noise, two classes and at least 12 ciphertexts")

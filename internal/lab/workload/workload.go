@@ -80,6 +80,8 @@ type Challenge struct {
 	Loss        Loss `json:"loss,omitempty"`
 	// Final gives it a close and a final, both long after the run.
 	Final bool `json:"final,omitempty"`
+	// Patience is how long a hospital may be absent before it counts as gone. 0 leaves the default.
+	Patience Seconds `json:"patience_s,omitempty"`
 }
 
 // FewestCiphertexts returns the size of a report that has no lanes, and no histogram but those of ClassBins.

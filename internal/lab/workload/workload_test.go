@@ -13,7 +13,7 @@ const everyKey = `{
 "hospitals": {"count": 10, "records": 1000, "size_skew": 0.5},
 "teams": {"count": 5, "activity_skew": 2, "over_quota_share": 0.1},
 "challenges": [{"name": "c", "share": 1, "classes": 2, "features": 3, "ciphertexts": 200, "label_skew": 1,
-  "min_hospitals": 5, "prove_inference": true, "final": true}],
+  "min_hospitals": 5, "prove_inference": true, "final": true, "patience_s": 90}],
 "models": [{"kind": "mlp", "share": 0.5, "hidden": [8, 4]}, {"kind": "trees", "share": 0.5, "trees": 3, "depth": 2}],
 "phases": [{"seconds": 1.5, "submissions": 40}],
 "reads_per_second": 5, "network": {"round_trip_ms": 80, "member_mbit": 200, "hospital_mbit": 10, "team_mbit": 0.25},

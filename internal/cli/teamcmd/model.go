@@ -118,10 +118,12 @@ var errNoTrustForName = errors.New("give --trust to find a challenge by its name
 func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath string, forTrial bool) (spec *wire.ChallengeSpec, s sample, err error) {
 	if strings.ContainsAny(nameOrFile, "./") { // which no name does
 		spec, err = challenge.Read(nameOrFile)
-		if err == nil {
-			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)), forTrial)
+		if err != nil {
+			return nil, s, err
 		}
-		if beside := sampleBeside(nameOrFile, spec); err == nil && samplePath != "" && beside != "" && forTrial && !challenge.IsItsSample(samplePath, spec) {
+		beside := sampleBeside(nameOrFile, spec)
+		s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, beside), forTrial)
+		if err == nil && samplePath != "" && beside != "" && forTrial && !challenge.IsItsSample(samplePath, spec) {
 			s.public, err = challenge.LoadSample(beside, spec)
 		}
 		return spec, s, err

@@ -19,5 +19,5 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 			t.Error("another key arrives")
 		}
 		return &arrived
-	}, "Key", "Job", "sharings", "Generation")
+	}, "Key", "Job", "Sharings", "Generation")
 }

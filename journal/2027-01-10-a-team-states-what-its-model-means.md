@@ -31,6 +31,7 @@ The cost is one keyword in every program that fits on numbers or arrays. In our 
 
 ## Each kind, beyond its first case
 - **A category read as a gap.** The model is asked about if it lacks one of pandas' 18 words and could have had a gap: an encoder that knows NaN, an imputer, or a word for gaps. Trees that take an unseen category for a gap need no question, since both meanings agree.
+  A wrong guess: that a word which the model has was seen. An independent test listed it in an encoder's `categories` or a dtype, and got 0.741 for 0.788. Such a list is now asked about too.
 - **Codes.** LightGBM, CatBoost, histogram boosting and encoders keep the codes that they saw, so one that the challenge lacks raises the question. XGBoost keeps none, so it always does.
   Reading the code found two more: LightGBM's lists of categories were matched to columns by their count alone, and trees inside a wrapper were given numbers for their codes. Both are refused.
 - **A recipe.** `to_onnx` had no check at all, so sending the manual's readers to it would have moved the fault. It now makes the check of `submit`, at the price of needing the members.

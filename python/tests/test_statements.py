@@ -163,6 +163,43 @@ def test_trees_that_take_an_unseen_category_for_a_gap_need_no_word(up: Consortiu
     require_right(up, *fitted(make(), lambda t: as_pandas_reads("support")(t).astype({"support": "category"})))
 
 
+@pytest.mark.parametrize("kind", ["ordinal", "imputed", "lightgbm", "xgboost"])
+def test_a_listed_category_may_never_have_been_seen(up: Consortium, kind: str) -> None:
+    listed = ["Mask", "Ventilator", "None"]
+    unknown = {"handle_unknown": "use_encoded_value", "unknown_value": -1}
+    model = {
+        "ordinal": encoded("support", OrdinalEncoder(categories=[listed], **unknown)),
+        "imputed": encoded("support", SimpleImputer(strategy="most_frequent"), OneHotEncoder(categories=[listed])),
+        "lightgbm": lgb(),
+        "xgboost": xgb(enable_categorical=True),
+    }[kind]
+    dtype = object if hasattr(model, "steps") else pd.CategoricalDtype(listed, ordered=kind == "lightgbm")
+    model, risks = fitted(model, lambda table: as_pandas_reads("support")(table).astype({"support": dtype}))
+    require_right(up, model, risks, **first_words(refusal(up, model, "a list with 'None'"), "own_categories"))
+    model, risks = fitted(model, lambda table: table[["age", "support"]].astype({"support": dtype}))
+    require_right(up, model, risks, own_categories={"support": {}})
+
+
+@pytest.mark.parametrize("dtype", [bool, int, "category"])
+def test_categories_that_are_truth_values(tmp_path: Path, dtype: Any) -> None:
+    table = TEST[["age", "label"]].assign(masked=np.where(TEST.support == "Mask", "TRUE", "FALSE"))
+    model = lgb() if dtype == "category" else xgb()
+    model, risks = fitted(model, lambda t: t[["age"]].assign(masked=(t.support == "Mask").astype(dtype)))
+    with running(tmp_path, table, ["no", "yes"], 'columns.masked.categories = ["TRUE", "FALSE"]') as up:
+        require_right(up, model, risks)
+
+
+def test_catboosts_other_meanings_are_named(up: Consortium) -> None:
+    model, risks = fitted(catboost(), lambda table: table[NUMBERS])
+    library = pytest.importorskip("catboost")
+    model.save_model("saved.cbm")
+    plain = library.CatBoost().load_model("saved.cbm")
+    refusal(up, plain, "to_classifier")
+    require_right(up, library.to_classifier(plain), risks)
+    model.set_probability_threshold(0.2)
+    refusal(up, model, "set_probability_threshold")
+
+
 def test_numbers_beside_a_category_that_was_read_as_a_gap(up: Consortium) -> None:
     model, risks = fitted(forest(), as_pandas_reads("grade"))
     require_right(up, model, risks, **first_words(refusal(up, model, "may be 'NA'"), "own_categories"))
@@ -171,7 +208,7 @@ def test_numbers_beside_a_category_that_was_read_as_a_gap(up: Consortium) -> Non
 def test_xgboost_is_not_scored_on_a_category_that_it_never_saw(up: Consortium) -> None:
     model = xgb(enable_categorical=True)
     model, risks = fitted(model, lambda t: as_pandas_reads("support")(t).astype({"support": "category"}))
-    said = refusal(up, model, "never saw the category None of support.*CategoricalDtype")
+    said = refusal(up, model, "never saw the category None of support")
     require_right(up, model, risks, **first_words(said, "own_categories"))
 
 

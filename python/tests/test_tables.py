@@ -557,7 +557,7 @@ def test_xgboost_is_not_scored_on_a_guess_at_a_category_that_it_never_saw(wards:
     sample = wards.sample[wards.sample.ward != "réanimation"]
     model = small_xgboost().set_params(enable_categorical=True)
     model.fit(own[["age", "ward"]].astype({"ward": "category"}), own.label)
-    with pytest.raises(tallyboard.ConversionError, match=r"never saw the category burns.*CategoricalDtype"):
+    with pytest.raises(tallyboard.ConversionError, match=r"never saw the category burns.*own_categories"):
         wards.teams[0].check(model, sample=sample)
 
     listed = {"ward": pd.CategoricalDtype(list(filter(str.isascii, WARDS)))}

@@ -58,9 +58,11 @@ def find(
     stated: Stated | None,
     may_be_missing: bool,
     imputer: Any = None,
+    only_listed: Sequence[Any] = (),
 ) -> tuple[Words, str | None]:
     """Returns the words of a model that has seen the known values, after any imputer, and what its team must be asked.
 
+    only_listed has those of which nothing shows that a record held them.
     A statement is whole: a category that it leaves out, and that the model lacks, is one that the model never saw.
     """
     own = [value for value in known if not pd.isna(value)]
@@ -87,12 +89,17 @@ def find(
     # Where hospitals have no gaps, the model's may have been any category.
     is_in_doubt = (has_gap or imputer is not None), (has_gap and not may_be_missing)
     if lost := [c for c in lacked if c is not None and is_in_doubt[c not in READ_AS_GAPS]]:
-        return words, (
-            f"the model lacks {_listed(lost)} of {name}, which may have been read as gaps, as pandas reads None or NA. "
-            f"If so, give own_categories={ {name: dict.fromkeys(lost)} }, and if its records only had none, "
-            f"own_categories={ {name: {}} }"
-        )
+        return words, _ask_of_gaps(name, lost, "lacks")
+    if lost := [c for c in categories if c in READ_AS_GAPS and c in found and found[c] in only_listed]:
+        return words, _ask_of_gaps(name, lost, "may only have been given a list with")
     return words, None
+
+
+def _ask_of_gaps(name: str, lost: list[str], how: str) -> str:
+    return (
+        f"the model {how} {_listed(lost)} of {name}, which may have been read as gaps, as pandas reads None or NA. "
+        f"If so, give own_categories={ {name: dict.fromkeys(lost)} }, and if not, own_categories={ {name: {}} }"
+    )
 
 
 def _gap(known: Sequence[Any], others: list[Any], imputer: Any) -> tuple[Any, bool]:

@@ -772,7 +772,7 @@ def extent_of_proofs(h):
 def allowed_sigma(score):
     """The noise that a score's figures must allow for: from version 4 on, that with one hospital at the ends of its range."""
     sigma, study = score["privacy"]["sigma"], score["privacy"].get("study", False)
-    if score["figures_version"] < 4 or not sigma:
+    if score.get("figures_version", 1) < 4 or not sigma:
         return sigma
     own = (sigma ** 2 - study / 12) / len(score["hospitals"])
     end = 14 * math.sqrt(own) if study else 2 * (math.sqrt(1 + 3 * own) - 1)

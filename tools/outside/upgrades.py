@@ -35,7 +35,9 @@ def start_all(c):
 
 def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered=False):
     new, c.program = c.program, os.path.abspath("../version-1/bin/tallyboard")
+    c.asks_for_acceptance = False
     usual_start(c, clients, members=members, hospitals=10, teams=6)
+    c.asks_for_acceptance = True
     def everyone_submits(**options):
         each(lambda job: clients.submit(*job, **options), [(team, name) for team in c.teams[:3] for name in ("noisy", "exact")])
     def boards(when):

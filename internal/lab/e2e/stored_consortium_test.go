@@ -170,6 +170,9 @@ func (s *storedConsortium) scoreNear(pin pinnedCommand) {
 		}
 	}
 	ok(s.t, json.Unmarshal(pin.Printed, &want))
+	if strings.HasPrefix(pin.Command, "submit models/every-target") {
+		pin.Command += " --force" // an old skl2onnx wrote its trees, which a first submission is now stopped for
+	}
 	s.ask(pin.Command, &got)
 	s.scoredSince = append(s.scoredSince, got.Score.Tally)
 	if !got.InferenceChecked || got.Score.Records != want.Score.Records || got.Score.Privacy.Kind != want.Score.Privacy.Kind {

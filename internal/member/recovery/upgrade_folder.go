@@ -73,7 +73,7 @@ func openCopy(dir string) (_ *statedb.DB, existed bool, _ error) {
 			return nil, false, err
 		}
 	}
-	db, err := statedb.Open(to)
+	db, err := statedb.OpenCopy(to, StateDir(dir))
 	if err != nil {
 		return nil, false, fmt.Errorf("reading a copy of %s: %w", StateDir(dir), err)
 	}
@@ -90,11 +90,12 @@ func closeAndWait(db *statedb.DB) error {
 
 // readOldLedger returns nil if the ledger needs no upgrade.
 func readOldLedger(c UpgradeConfig) (_ *oldLedger, err error) {
+	defer func() { err = errors.Join(err, os.RemoveAll(filepath.Join(c.Dir, restoringDir))) }()
 	db, existed, err := openCopy(c.Dir)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, closeAndWait(db), os.RemoveAll(filepath.Join(c.Dir, restoringDir))) }()
+	defer func() { err = errors.Join(err, closeAndWait(db)) }()
 	if needed, err := NeedsUpgrade(db, c.Trust); !needed {
 		return nil, err
 	}

@@ -161,3 +161,17 @@ func TestOperatorsCanLeaveOutAMemberThatNeverSigns(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCureForADamagedOldLedgerNamesItAndNotItsCopy(t *testing.T) {
+	m := stopWith(t, func(*wire.Tally) {})
+	for _, manifest := range lt.Must(filepath.Glob(filepath.Join(StateDir(m.dirs[0]), "MANIFEST-*"))) {
+		lt.Must(0, os.WriteFile(manifest, []byte("rotten"), 0o600))
+	}
+	_, err := OpenUpgrade(UpgradeConfig{Dir: m.dirs[0], Key: m.Member(0), Trust: m.Trust})
+	if cure := "delete the folder " + filepath.Join(m.dirs[0], ledgerDir) + " and"; err == nil || !strings.Contains(err.Error(), cure) {
+		t.Errorf("it says %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(m.dirs[0], restoringDir)); err == nil {
+		t.Error("the copy is left in the folder")
+	}
+}

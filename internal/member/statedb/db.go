@@ -52,20 +52,23 @@ type DB struct {
 }
 
 // Open opens the database in dir, making it if need be.
-func Open(dir string) (*DB, error) {
+func Open(dir string) (*DB, error) { return OpenCopy(dir, dir) }
+
+// OpenCopy is [Open] for a copy of the database in another folder, which the cure for any damage then names.
+func OpenCopy(dir, of string) (*DB, error) {
 	if err := create(dir); err != nil {
 		return nil, fmt.Errorf("making the state database in %s: %w", dir, err)
 	}
 	// Without its marker, which a copy of a running member may lack, Pebble would take the folder for a new database, and panic on the old log.
 	files, _ := os.ReadDir(dir) // opening it reports any trouble
-	return open(vfs.Default, dir, len(files) > 0)
+	return open(vfs.Default, dir, of, len(files) > 0)
 }
 
 // OpenOn is [Open] on another file system, such as one that can lose power.
-func OpenOn(fs vfs.FS, dir string) (*DB, error) { return open(fs, dir, false) }
+func OpenOn(fs vfs.FS, dir string) (*DB, error) { return open(fs, dir, dir, false) }
 
-func open(fs vfs.FS, dir string, mustExist bool) (*DB, error) {
-	damage := &damage{dir: dir, found: make(chan struct{})}
+func open(fs vfs.FS, dir, copyOf string, mustExist bool) (*DB, error) {
+	damage := &damage{dir: copyOf, found: make(chan struct{})}
 	files := &notingFS{FS: fs, dir: dir}
 	opts := options(files, damage)
 	opts.EventListener.FlushEnd = func(pebble.FlushInfo) { files.flushed.Store(true) }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -122,6 +123,9 @@ func TestNoRoundAndNoPostponedFinalistIsSummedOverExposedHospitals(t *testing.T)
 		countReports(c, seatsUpTo(0, 5), round.Number)
 		if _, exposed := told(c, "sepsis/training"); c.Tally(3).Seal != nil || c.Job(round.Job).GetStopped() != wire.Cause_CAUSE_SPLIT || len(exposed) != 2 {
 			t.Errorf("from version %d, the round is %v, the job %v, and %v are exposed", version, c.Tally(3), c.Job(round.Job).GetStopped(), exposed)
+		}
+		if why := state.WhyStopped(c.Job(round.Job)); !strings.Contains(why, "earlier rules") {
+			t.Errorf("its team is told that %s", why)
 		}
 
 		c = lt.Stored(version, "two-large-final")

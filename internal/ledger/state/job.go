@@ -39,7 +39,7 @@ func WhyStopped(job *wire.Job) string {
 	case wire.Cause_CAUSE_WITHDRAWALS:
 		return "so many hospitals have withdrawn that no safe cohort is left"
 	case wire.Cause_CAUSE_SPLIT:
-		return "other jobs have split its hospitals' cells, so that no safe cohort is left"
+		return "no safe cohort is left: other jobs have split its hospitals' cells, or sums under earlier rules exposed one of those hospitals"
 	case wire.Cause_CAUSE_NO_ROOM:
 		return "too few members have room for it on their disks; start a smaller one"
 	case wire.Cause_CAUSE_REVOCATION:

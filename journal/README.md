@@ -41,7 +41,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [absence](2027-01-04-absence.md) | less patience for a silent hospital, against the members' word that its links are gone |
 | [recovery](2027-01-04-recovery.md) | coming back on an old or empty disk without voting twice |
 | [slow-members](2027-01-04-slow-members.md) | staying live when members are slow |
-| [syncs](2027-01-04-syncs.md) | which syncs safety needs, and why a block now waits for four |
+| [syncs](2027-01-04-syncs.md) | which syncs safety needs, and why a block then waited for four |
 | [membership](2027-01-04-membership.md) | changing the members while the first trust file stays good |
 | [forks](2027-01-04-forks.md) | noticing that a quorum was restored from backups |
 | [clocks](2027-01-04-clocks.md) | voting with the time that a quorum's clocks have reached |
@@ -219,6 +219,8 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-memo-on-the-ledger](2027-01-09-a-memo-on-the-ledger.md) | how a restored hospital finds that it has forgotten a withdrawal |
 | [a-withdrawal-waits-for-its-memo](2027-01-10-a-withdrawal-waits-for-its-memo.md) | why the command waits for a routine memo, and reports no longer do |
 | [one-sync-before-a-report](2027-01-10-one-sync-before-a-report.md) | why a report carries its own seed, and how the folder and the witness are synced at once |
+| [three-syncs-in-a-block](2027-01-10-three-syncs-in-a-block.md) | how a log, its note and the witness are synced at once, and what each crash leaves |
+| [a-member-holds-what-waits](2027-01-10-a-member-holds-what-waits.md) | commitments with no timer, reads at a near member, and an index in place of a team's history |
 | [a-hospital-waits-quietly](2027-01-10-a-hospital-waits-quietly.md) | why a hospital asks for a coin once, and watches consent only while bytes are on its machine |
 | [rollbacks](2027-01-09-rollbacks.md) | a witness off the disk, certificates that anyone may bring, and a halt at a proved fork |
 | [ranges](2027-01-09-ranges.md) | why slopes at the noisy counts let wrong figures through, what replaced them, and the allowance for the grid |

@@ -171,7 +171,7 @@ def test_a_listed_category_may_never_have_been_seen(up: Consortium, kind: str) -
         "ordinal": encoded("support", OrdinalEncoder(categories=[listed], **unknown)),
         "imputed": encoded("support", SimpleImputer(strategy="most_frequent"), OneHotEncoder(categories=[listed])),
         "lightgbm": lgb(),
-        "xgboost": xgb(enable_categorical=True),
+        "xgboost": xgb(enable_categorical=True, max_cat_to_onehot=10),
     }[kind]
     dtype = object if hasattr(model, "steps") else pd.CategoricalDtype(listed, ordered=kind == "lightgbm")
     model, risks = fitted(model, lambda table: as_pandas_reads("support")(table).astype({"support": dtype}))
@@ -233,7 +233,8 @@ def test_a_word_of_the_models_own(up: Consortium, make: Any, own: dict[str | Non
 def test_a_word_for_a_gap_that_an_imputer_never_gets(up: Consortium) -> None:
     """F421"""
     model, risks = fitted(ENCODERS["commonest"]("habit"), lambda t: t[["age", "habit"]].fillna("missing"))
-    require_right(up, model, risks, **first_words(refusal(up, model, "no word for a gap"), "own_categories"))
+    refusal(up, model, "own word or code", **first_words(refusal(up, model, "no word for a gap"), "own_categories"))
+    require_right(up, model, risks, own_categories={"habit": {None: "missing"}})
 
 
 @pytest.mark.parametrize("make", [lambda: encoded("habit", one_hot()), lambda: catboost("habit")])
@@ -278,7 +279,8 @@ def test_codes_that_a_model_has_seen_are_not_taken_for_the_challenges_numbers(up
         "catboost": lambda: fitted(catboost("admission"), codes),
         "one-hot": lambda: fitted(encoded("admission", one_hot()), codes),
     }[kind]()
-    refusal(up, model, "in admission, which the challenge lacks")
+    said = refusal(up, model, "in admission, which the challenge lacks")
+    assert first_words(said, "own_categories") == {"own_categories": {"admission": dict.fromkeys("1234", ...)}}
     require_right(up, model, risks, **CODES)
 
 
@@ -320,6 +322,19 @@ def test_a_number_for_each_category_may_be_stated(up: Consortium) -> None:
     numbers = {"None": 0, "Mask": 1, "Ventilator": 2}
     model, risks = fitted(LogisticRegression(), lambda t: t[["age"]].assign(support=t.support.map(numbers)))
     require_right(up, model, risks, **first_words(refusal(up, model, "takes support as a number"), "own_categories"))
+
+
+def test_codes_need_one_for_the_gaps_too(up: Consortium) -> None:
+    numbers: dict[str | None, int] = {name: code for code, name in enumerate(EFFECTS["habit"])}
+    model, risks = fitted(forest(), lambda t: t[["age"]].assign(habit=t.habit.map(numbers).fillna(-1)))
+    refusal(up, model, "none for its gaps", own_categories={"habit": numbers})
+    require_right(up, model, risks, own_categories={"habit": numbers | {None: -1}})
+
+
+def test_a_first_category_that_was_read_as_a_gap_hides_no_sparse_matrix(up: Consortium) -> None:
+    first = make_column_transformer((OneHotEncoder(), ["support"]), remainder="passthrough", sparse_threshold=1)
+    model, _ = fitted(make_pipeline(first, xgb()), as_pandas_reads("support"))
+    refusal(up, model, "sparse_output=False", own_categories={"support": {"None": None}})
 
 
 def test_an_array_has_neither_names_nor_codes(up: Consortium) -> None:

@@ -564,7 +564,8 @@ def test_xgboost_is_not_scored_on_a_guess_at_a_category_that_it_never_saw(wards:
     model.fit(own[["age", "ward"]].astype(listed), own.label)
     risks = model.predict_proba(sample[["age", "ward"]].astype(listed))[:, 1]
     auroc = roc_auc_score(sample.label == "yes", risks)
-    assert wards.teams[0].check(model, sample=sample).metrics["auroc"] == pytest.approx(auroc, abs=0.002)
+    checked = wards.teams[0].check(model, sample=sample, own_categories={"ward": {}})
+    assert checked.metrics["auroc"] == pytest.approx(auroc, abs=0.002)
 
 
 def test_a_feature_may_be_called_self(tmp_path: Path) -> None:

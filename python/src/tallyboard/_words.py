@@ -40,6 +40,8 @@ def as_stated(name: str, categories: Sequence[str], stated: Stated | None) -> Wo
             f"own_categories has {unknown[0]!r} for {name}, whose categories are {_listed(categories)}. "
             "Give those as the keys, as text, and the model's own as their values"
         )
+    if any(word is Ellipsis for word in stated.values()):
+        raise ConversionError(f"own_categories has ... for {name}; put the model's own word or code in each such place")
     others = [category for category in categories if category not in stated]
     value_of = dict(zip(others, as_read(others), strict=True))
     return _with_stated(Words([value_of.get(category) for category in categories]), categories, stated)
@@ -85,7 +87,8 @@ def find(
         lacked.append(None)
     # Numbers of its own may be the challenge's, moved up or down, even if it lacks none.
     if strangers and (lacked or not is_text):
-        return words, _ask_for_words(name, strangers, lacked)
+        in_doubt = lacked if is_text and not _are_numbers(strangers) else [*categories, *[None] * may_be_missing]
+        return words, _ask_for_words(name, strangers, lacked, in_doubt)
     # Where hospitals have no gaps, the model's may have been any category.
     is_in_doubt = (has_gap or imputer is not None), (has_gap and not may_be_missing)
     if lost := [c for c in lacked if c is not None and is_in_doubt[c not in READ_AS_GAPS]]:
@@ -132,15 +135,20 @@ def _spellings(name: str, categories: Sequence[str], own: list[Any], stated: Sta
     return found
 
 
-def _ask_for_words(name: str, strangers: list[Any], lacked: list[str | None]) -> str:
+def _are_numbers(words: list[Any]) -> bool:
+    return any(isinstance(word, Hashed) or as_read([word]) != [word] for word in words)
+
+
+def _ask_for_words(name: str, strangers: list[Any], lacked: list[str | None], in_doubt: Sequence[str | None]) -> str:
+    """The form has blanks, since any pairing of words would be a guess that could be pasted."""
     lacks = " and ".join(filter(None, [_listed([c for c in lacked if c is not None]), "a gap" * (None in lacked)]))
-    example = {name: {lacked[0]: strangers[0]}} if lacked and not isinstance(strangers[0], Hashed) else None
+    blanks = ", ".join(f"{category!r}: ..." for category in in_doubt)
     return (
         f"the model knows {_listed(strangers)} in {name}, which the challenge lacks"
         + (f", and has no word for {lacks}. " if lacks else ". ")
-        + "Spell them as the challenge does and fit it again, or say what it calls each of the challenge's categories"
-        + (f", as in own_categories={example}" if example else f" in own_categories={{{name!r}: {{...}}}}")
-        + f". If its own are other categories, give own_categories={ {name: {}} }"
+        + "Spell them as the challenge does and fit it again, or fill in what it calls each, where None is a gap: "
+        + f"own_categories={{{name!r}: {{{blanks}}}}}. "
+        + f"If its own are other categories, give own_categories={ {name: {}} }"
     )
 
 

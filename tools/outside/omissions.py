@@ -4,7 +4,7 @@ import math
 import numpy as np
 
 from history import History
-from promises import Findings, has_one_risk, predicts, promise, single_scores
+from promises import Findings, allowed_sigma, has_one_risk, predicts, promise, single_scores
 from rankings import STEPS, losses_of_cells, parts_with_losses
 from selftest import caught_by, noisy
 
@@ -15,7 +15,7 @@ def noise_in_accuracy(score: dict) -> float:
     """The number of records is known, so the noise's mean is taken off each count."""
     counts = np.array(score["signed"]["histogram" if has_one_risk(score) else "matrix"])
     right = 1 / len(counts)
-    return score["privacy"]["sigma"] * math.sqrt(counts.size * right * (1 - right)) / score["records"]
+    return allowed_sigma(score) * math.sqrt(counts.size * right * (1 - right)) / score["records"]
 
 
 @promise("87", "A figure that noise could put far off is left out with the reason, and gives no rank. No other is left out, and no count is shown below 0.")
@@ -34,6 +34,7 @@ def what_noise_swamps(h: History) -> Findings:
         if part is score and score["privacy"]["kind"] == "noisy" and "withdrawals" not in score and score["metrics"].get(rule) is None:
             (summed,), step = score["signed"]["sums"], losses_of_cells(rule, score)[1] / STEPS
             loss, deviation = (summed[field] * step / score["records"] for field in ("total", "sigma"))
+            deviation *= allowed_sigma(score) / score["privacy"]["sigma"]
             yield deviation > loss / 10 - step, f"tally {score['tally']} leaves out a {rule} of {loss:.4f}, with noise of only {deviation:.4f}"
     for board in h.last_boards:
         for listed in (listed for group in board["answer"]["groups"] for listed in group["scores"]):
@@ -45,6 +46,15 @@ def what_noise_swamps(h: History) -> Findings:
 @caught_by("87")
 def a_noisy_count_is_shown_as_it_is(h: History) -> None:
     noisy(h)[0]["matrix"][0][0] = -1
+
+
+@caught_by("87", "refused-sets")
+def an_accuracy_is_shown_that_one_hospitals_noise_could_swamp(h: History) -> None:
+    """Among eight hospitals, honest noise alone would then be within the limit."""
+    score = noisy(h)[0]
+    score["records"] *= noise_in_accuracy(score) / (1.1 * LIMIT)
+    score["metrics"]["accuracy"] = 0.5
+    score["metrics"].get("left_out", {}).pop("accuracy", None)
 
 
 @caught_by("61", "chosen-figures")

@@ -52,5 +52,5 @@ After 101 different cohorts and all 14 patches, a panel of 40 kept nobody, and p
 
 ## What is left
 
-A model that had two scores over different cohorts before the upgrade can, with two more after it, show an exposed hospital's result where those two did not.
+A model that had two scores over different cohorts before the upgrade can, with one more after it, show an exposed hospital's result where those two did not.
 It concerns only hospitals that are exposed already, and have been told. To close it, every cell that was ever away would have to be excluded, and with three old scores even that is not provably enough.

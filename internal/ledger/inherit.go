@@ -34,6 +34,10 @@ func (s *step) inheritHistories() {
 		if sums == nil {
 			sums = s.sealedCohorts()
 		}
+		for _, name := range sharers {
+			s.leaveUnsummedCells(name, sums[name])
+		}
+		c = s.cohortsOn(sharers[0])
 		in := c.Inherit(c.history, s.measuresOn(c, sharers, sums))
 		for _, place := range in.Excluded {
 			c.listed[place].Excluded = true
@@ -84,6 +88,27 @@ func (s *step) sealedCohorts() map[string][][]uint32 {
 	return cohorts
 }
 
+// leaveUnsummedCells frees the cells that a later challenge has joined, and has in no sum, from the limit in its subgroups.
+// It then joins only those that keep today's. Otherwise counts that nobody has seen would exclude hospitals from the other challenges too.
+func (s *step) leaveUnsummedCells(name string, sums [][]uint32) {
+	if c := s.cohortsOn(name); c.WholeCells && !isFinal(name) {
+		askOnly(c.panel, slices.Concat(sums...))
+	}
+}
+
+// askOnly narrows the hospitals that a panel with a shared history asks.
+func askOnly(panel *wire.Panel, seats []uint32) {
+	isKept := make([]bool, len(panel.Seats))
+	for _, seat := range seats {
+		isKept[seat] = true
+	}
+	asked := slices.DeleteFunc(celled(panel), func(seat uint32) bool { return !isKept[seat] })
+	panel.Cells = nil
+	if len(asked) > 0 {
+		panel.Cells = []*wire.Cell{{Seats: asked}}
+	}
+}
+
 // measuresOn returns the whole sets with the sums of all the panels that share a history, and then each one's subgroups with its own sums.
 func (v *View) measuresOn(c *cohorts, sharers []string, sealed map[string][][]uint32) []cohort.Measure {
 	measures := make([]cohort.Measure, 1)
@@ -116,10 +141,13 @@ func (s *step) exclude(name string, in cohort.Inheritance) {
 	if c.panel.SharedHistory == "" || isFinal(name) {
 		return
 	}
-	placed := slices.Concat(in.Cells...)
-	asked := slices.DeleteFunc(celled(c.panel), func(seat uint32) bool { return !slices.Contains(placed, c.places[seat]) })
-	c.panel.Cells = nil
-	if len(asked) > 0 {
-		c.panel.Cells = []*wire.Cell{{Seats: asked}}
+	// A cell may now have hospitals that were never held to the limit in this panel's subgroups, so the panel must join that one anew.
+	var joined []uint32
+	isAsked := c.among(func(seat uint32) bool { return has(c.summed, seat) })
+	for _, cell := range in.Cells {
+		if !slices.ContainsFunc(cell, func(place int) bool { return !isAsked(place) }) {
+			joined = append(joined, c.seatsOf(cell)...)
+		}
 	}
+	askOnly(c.panel, joined)
 }

@@ -139,3 +139,22 @@ func TestNoRoundAndNoPostponedFinalistIsSummedOverExposedHospitals(t *testing.T)
 		}
 	}
 }
+
+// h0 has over four fifths of the children. It is in a weak cell, which the challenge with subgroups never joined, and which the migration joins to one that it did.
+func TestJoinedCellsBringNoHospitalIntoASubgroupThatCannotHideIt(t *testing.T) {
+	c := lt.Stored(3, "unjoined-cell").Migrate()
+	if cohort := scoreWith(c, "sepsis", seatsUpTo(0, 12)).Seal.GetCohort(); cohort == nil || slices.Contains(cohort, 0) {
+		t.Errorf("the children of %v are summed", cohort)
+	}
+}
+
+// h0 and h1 are each other's only cover among the children, whom no sum has counted yet.
+func TestASubgroupThatWasNeverSummedExcludesNobody(t *testing.T) {
+	c := lt.Stored(3, "weak-subgroup").Migrate()
+	if cohort := scoreWith(c, "sepsis", seatsUpTo(0, 10)).Seal.GetCohort(); len(cohort) != 10 {
+		t.Fatalf("the challenge without subgroups is scored over %v", cohort)
+	}
+	if cohort := scoreWith(c, "stroke", seatsUpTo(0, 10)).Seal.GetCohort(); len(cohort) != 5 || cohort[0] < 2 {
+		t.Errorf("the one with them is scored over %v", cohort)
+	}
+}

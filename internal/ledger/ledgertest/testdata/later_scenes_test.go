@@ -3,6 +3,7 @@ package ledgertest
 // These scenes need version 2 or later.
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -64,4 +65,43 @@ func TestMovedOn(t *testing.T) {
 		}
 	}
 	c.store("moved-on")
+}
+
+// Two challenges share their records. Only the one without subgroups has a score, over everyone.
+func TestUnscoredSubgroups(t *testing.T) {
+	for scene, s := range map[string]struct {
+		records, children []uint64
+		inFirst           int
+		byAge, scored     string
+	}{
+		"weak-subgroup": {sets(10, 500), slices.Concat(sets(2, 400), sets(8, 10)), 10, "stroke", "sepsis"},
+		"unjoined-cell": {slices.Concat(sets(12, 1000), []uint64{400}, sets(3, 20)), slices.Concat([]uint64{900}, sets(15, 15)), 12, "sepsis", "stroke"},
+	} {
+		if version.Rules < 3 {
+			return
+		}
+		c := New(4)
+		for seat := range s.records {
+			c.Pass(c.HospitalMotion(HospitalName(uint32(seat))))
+		}
+		for _, name := range []string{"sepsis", "stroke"} {
+			spec, hospitals := c.Spec(name), s.inFirst
+			if name == "stroke" {
+				spec.SameRecordsAs, hospitals = "sepsis", len(s.records)
+			}
+			if name == s.byAge {
+				spec.Groupings, spec.MinSubgroupRecords = []*wire.Grouping{{Column: "age", Values: []string{"child", "adult"}}}, 5
+			}
+			c.Pass(ChallengeMotion(spec))
+			for seat, records := range s.records[:hospitals] {
+				c.SubgroupKinds = func(string) []int {
+					return append(make([]int, s.children[seat]), slices.Repeat([]int{2}, int(records-s.children[seat]))...)
+				}
+				c.Accept(c.Enrol(HospitalName(uint32(seat)), name, records, 0))
+			}
+			c.Accept(c.Invite(name, "ada"), c.Open(name))
+		}
+		c.Pretend("ada", s.scored, "first")
+		c.store(scene)
+	}
 }

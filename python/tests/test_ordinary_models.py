@@ -19,6 +19,7 @@ from sklearn.model_selection import GridSearchCV
 from sklearn.pipeline import make_pipeline, make_union
 from sklearn.preprocessing import Binarizer, KBinsDiscretizer, OneHotEncoder, StandardScaler
 from sklearn.semi_supervised import SelfTrainingClassifier
+from sksurv.ensemble import RandomSurvivalForest
 from sksurv.linear_model import CoxPHSurvivalAnalysis
 from sksurv.preprocessing import OneHotEncoder as SurvivalEncoder
 from sksurv.util import Surv
@@ -136,11 +137,23 @@ def test_scikit_survivals_own_encoder(tmp_path: Path) -> None:
     training.to_csv(tmp_path / "sample.csv", index=False)
     terms = 'sample = "sample.csv"\ntargets = [{ label = "days", event = "died" }]\n' + TERMS
     with running(tmp_path, test, None, terms, features=list(TEST.columns[:-1])) as up:
-        checked = up.teams[0].check(model, sample=test)
+        checked = up.teams[0].check(model, sample=test, own_categories={"support": {}})
         assert checked.inference_proved
         assert checked.exact["c_index"] == pytest.approx(model.score(*pair(test)), abs=0.0005)
+        model.fit(*pair(training[training.support != "Mask"]))
         with pytest.raises(tallyboard.TallyboardError, match="Mask"):
-            up.teams[0].check(model.fit(*pair(training[training.support != "Mask"])), sample=test)
+            up.teams[0].check(model, sample=test, own_categories={"support": {}})
+
+        # The encoder takes its categories from the dtype, which lists None although pandas read that as a gap.
+        training, read = (
+            t.assign(support=pd.Categorical(t.support.mask(t.support == "None"), ["Mask", "None", "Ventilator"]))
+            for t in (training, test)
+        )
+        model = make_pipeline(SurvivalEncoder(), RandomSurvivalForest(3, max_depth=3, random_state=0))
+        with pytest.raises(tallyboard.ConversionError, match="a list with 'None'"):
+            up.teams[0].check(model.fit(*pair(training)), sample=test)
+        checked = up.teams[0].check(model, sample=test, own_categories={"support": {"None": None}})
+        assert checked.exact["c_index"] == pytest.approx(model.score(*pair(read)), abs=0.0005)
 
 
 @pytest.mark.parametrize("loss", ["RMSE", "Poisson"])

@@ -70,7 +70,7 @@ func Amended(old *wire.ChallengeSpec, a *wire.Amendment) (*wire.ChallengeSpec, e
 	if proto.Equal(spec, old) && !a.Withdraw {
 		return refuse("nothing would change")
 	}
-	return spec, form.CheckAdmittedSpec(spec)
+	return spec, form.CheckSpec(spec)
 }
 
 // reschedule moves a challenge's appointment to its new close, or drops it if the challenge is withdrawn.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -34,7 +35,7 @@ func (t tensor) mayBeNaN() bool {
 func (t *tracer) allowMissing(e element, s *wire.Scale) element {
 	e.source.missing = true
 	zeroed := t.moveMissing(e.source, 0)
-	step := valueOn(&wire.Scale{Decimals: s.Decimals}, 1)
+	step := scale.Value(&wire.Scale{Decimals: s.Decimals}, 1)
 	t.units[zeroed].size = bound{box: e.form.size.box / step}
 	e.kind, e.form.terms = optional, []term{{zeroed, step}}
 	return e

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 func linearClassifier(s step) []element {
@@ -183,4 +185,4 @@ func (t *tracer) staysNearOne(sum form) bool {
 	return distance <= 1.0/64
 }
 
-func logitOf(risk float64) float64 { return portableLog(risk) - portableLog(1-risk) }
+func logitOf(risk float64) float64 { return binning.Log(risk) - binning.Log(1-risk) }

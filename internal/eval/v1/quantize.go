@@ -20,7 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -104,9 +104,9 @@ func (r risk) scoreOf(edge float32) float64 {
 	case edge < 0 || (edge == 0 && r.log):
 		return math.Inf(-1)
 	case r.log:
-		return portableLog(float64(edge))
+		return binning.Log(float64(edge))
 	case edge >= 1:
 		return math.Inf(1)
 	}
-	return portableLogit(edge)
+	return binning.Logit(edge)
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 

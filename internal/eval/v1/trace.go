@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -140,10 +141,10 @@ func readUncast(m *model.Model) map[string]bool {
 
 // addFeature returns a feature as the file sees it, which is as a float32.
 func (t *tracer) addFeature(s *wire.Scale) element {
-	size := bound{box: max(-valueOn(s, s.Low), valueOn(s, s.High))}
+	size := bound{box: max(-scale.Value(s, s.Low), scale.Value(s, s.High))}
 	return element{
 		form:   t.add(unit{size: size}).withNoise(roundingError(size, 0)),
-		source: &source{unit: len(t.units) - 1, low: int64(s.Low), high: int64(s.High), at: func(n int64) float64 { return single(valueOn(s, int32(n))) }},
+		source: &source{unit: len(t.units) - 1, low: int64(s.Low), high: int64(s.High), at: func(n int64) float64 { return single(scale.Value(s, int32(n))) }},
 	}
 }
 

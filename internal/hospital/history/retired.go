@@ -89,7 +89,7 @@ func (m *Memory) ServedOn(panel string) (commitment []byte, _ *wire.ChallengeSpe
 		return nil, nil, err
 	}
 	spec, err := wire.Decode[wire.ChallengeSpec](content[min(wire.HashSize, len(content)):])
-	if err != nil || form.CheckAdmittedSpec(spec) != nil {
+	if err != nil || form.CheckSpec(spec) != nil {
 		return nil, nil, fmt.Errorf("%s is damaged; restore it from a backup", path)
 	}
 	return content[:wire.HashSize], spec, nil

@@ -17,7 +17,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
-	v1 "github.com/tallyboard/tallyboard/internal/ledger/v1"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -66,7 +65,8 @@ func EnrolmentLayout(panel string, spec *wire.ChallengeSpec) counts.Layout {
 	return Layout(spec)
 }
 
-// CheckSpec refuses a challenge that could not be run, or not safely.
+// CheckSpec refuses a challenge that could not be run, or not safely. It also judges the terms in every stored receipt,
+// so it must never refuse what a release has admitted. A stricter rule for new challenges belongs in package ledger.
 func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
@@ -77,15 +77,6 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 		}
 	}
 	return nil
-}
-
-// CheckAdmittedSpec is [CheckSpec] for terms that are on the ledger already, which earlier rules may have admitted.
-// Stricter rules for new challenges must not void an old one, or its receipts.
-func CheckAdmittedSpec(spec *wire.ChallengeSpec) error {
-	if spec != nil && v1.CheckSpec(spec) == nil {
-		return nil
-	}
-	return CheckSpec(spec)
 }
 
 func checkTexts(spec *wire.ChallengeSpec) error {

@@ -34,7 +34,7 @@ func (v *Verifier) VerifyRound(data []byte, roster uint32, job *state.Training, 
 		if t.Panel != form.TrainingPanel(c.spec.Name) || !form.SameButForAmendments(c.spec, job.Spec) || !proto.Equal(c.job.Spec, job.Job.Spec) {
 			return "", errors.New("the round ran on other terms than the job's")
 		}
-		return "", form.CheckAdmittedSpec(c.spec)
+		return "", form.CheckSpec(c.spec)
 	}
 	if _, err := c.take(c.steps(step{"place", place})); err != nil {
 		return nil, err

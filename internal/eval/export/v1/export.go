@@ -10,7 +10,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
-	v1binning "github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -60,7 +59,7 @@ func converts(challenge *wire.ChallengeSpec, file []byte) bool {
 	task.MaxBytes, task.MaxCost = 0, 0
 	admitted, err := model.Admit(file, task)
 	if err == nil {
-		_, err = v1.Convert(admitted, challenge.Scales, make([]*v1binning.Bins, 1+task.Heads[0].Classes)...)
+		_, err = v1.Convert(admitted, challenge.Scales, make([]*binning.Bins, 1+task.Heads[0].Classes)...)
 	}
 	return err == nil
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -40,28 +40,4 @@ func (b *Bins) IsRow(bin int, t *wire.Target, row int) bool {
 func wildBeyond(grid []float32) (low, high float32) {
 	first, last := float64(grid[0]), float64(grid[len(grid)-1])
 	return float32(max(first-(last-first)/4, -math.MaxFloat32/2)), float32(min(last+(last-first)/4, math.MaxFloat32/2))
-}
-
-// portableLog returns the natural logarithm of a positive number, with the same bits on every machine.
-func portableLog(x float64) float64 {
-	m, e := math.Frexp(x)
-	s := (m - 1) / (m + 1)
-	square, series := s*s, 0.0
-	for k := 35.0; k > 0; k -= 2 {
-		series = float64(series*square) + 1/k
-	}
-	return float64(float64(e)*math.Ln2) + float64(2*s*series)
-}
-
-// nearest returns the place in a grid of the value nearest to x, or the lower of two that are as near.
-// It returns false if x lies outside the grid.
-func nearest(grid []float32, x float32) (truth int, inside bool) {
-	if !(grid[0] <= x && x <= grid[len(grid)-1]) {
-		return 0, false
-	}
-	above, _ := slices.BinarySearch(grid, x)
-	if above > 0 && float64(x)-float64(grid[above-1]) <= float64(grid[above])-float64(x) {
-		return above - 1, true
-	}
-	return above, true
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Metric describes one figure.

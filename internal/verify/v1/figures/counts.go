@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Counts are one table of a score, of any kind, indexed first by the truth.

@@ -3,6 +3,8 @@ package figures
 import (
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 // The formulas on a histogram, whose rows are the negative and the positive records, and whose
@@ -104,7 +106,7 @@ func interpolatedPrecisions(found, flagged, positives, records float64) precisio
 		h, hSlope = 0.5-u/3+u*u/4, u/2-1.0/3
 		g, gSlope = 1-float64(u*h), -h-float64(u*hSlope)
 	} else {
-		g = portableLog(1+u) / u
+		g = binning.Log(1+u) / u
 		h, gSlope = (1-g)/u, (1/(1+u)-g)/u
 		hSlope = -(gSlope + h) / u
 	}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Leeway returns, by name, how far each defined figure of m could be from the truth if some records were

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Scored is a table's counts with their figures.

@@ -3,6 +3,8 @@ package figures
 import (
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Rounding to the table adds an error of its own to a number's, which is a large share of a very good model's. Nothing is subtracted
@@ -103,7 +105,7 @@ func (t *table) offsets() []float64 {
 			if step := t.target.Resolution; step > 0 { // as a record's decimals are read, since the last bit decides where a half goes
 				truth = math.Round(truth/float64(step)) * shortest(step)
 			}
-			nearest, inside := nearest(t.target.Grid, float32(truth))
+			nearest, inside := target.Nearest(t.target.Grid, float32(truth))
 			return one(inside && nearest != row) * float64(t.target.Resolution)
 		}
 		offsets[row] = (low+elsewhere(low)+high-elsewhere(high))/2 - t.truth(row)

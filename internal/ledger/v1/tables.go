@@ -1,3 +1,0 @@
-package v1
-
-func pairID(a, b string) string { return a + "/" + b }

@@ -227,6 +227,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-teams-best](2027-01-09-a-teams-best.md) | why the rules keep a team's best over each cohort, and ask again for the merits of old scores |
 | [one-check-of-a-conversion](2027-01-09-one-check-of-a-conversion.md) | a library's answers against the form that is scored, by value and by order |
 | [a-team-states-what-its-model-means](2027-01-10-a-team-states-what-its-model-means.md) | why Python asks for a model's classes, columns and codes, keeps sure risks apart, and writes calibration itself |
+| [the-inputs-checked](2027-01-10-the-inputs-checked.md) | an independent test of what teams and hospitals state, and why a listed category is no evidence |
 | [ask-or-refuse-in-the-trial-and-the-converter](2027-01-10-ask-or-refuse-in-the-trial-and-the-converter.md) | the one check against chance and its rate, what force overrules, and why channels are in the terms |
 | [unreleased-work](2027-01-09-unreleased-work.md) | what was kept of the work after version 2, why its suite hung, and what ends a run now |
 | [gossip-round-a-cut](2027-01-09-gossip-round-a-cut.md) | how members certify and decrypt while links among them are cut |

@@ -123,12 +123,12 @@ func (r Rule) asSummed(h History, sums [][]int) History {
 	return History{Cells: slices.DeleteFunc(slices.Clone(h.Cells), func(cell []int) bool { return !isUsed.meets(cell) }), Patches: h.Patches}
 }
 
-// givesMoreAway reports whether sums without the excluded could expose any hospital but these, or expose one of these in an old sum that hides it.
+// givesMoreAway reports whether sums without the excluded could expose any hospital but these, or take any cover from an old sum so that the rest is over the limit.
 func (m Measure) givesMoreAway(isExcluded set, exposed []int) bool {
 	var left [][]int // of each sum, once later ones have been subtracted
 	for _, sum := range m.Sums {
 		rest := slices.DeleteFunc(slices.Clone(sum), func(h int) bool { return !isExcluded[h] })
-		if !m.hides(rest) && m.hides(sum) {
+		if !m.hides(rest) && len(rest) < len(sum) {
 			return true
 		}
 		left = append(left, rest)

@@ -53,7 +53,7 @@ func TestSumsOnAnInheritedHistoryExposeNothingMore(t *testing.T) {
 				t.Fatalf("%v were exposed, and now %v are", before, after)
 			}
 			for _, sum := range old {
-				if exposed := m.exposedBy(append(slices.Clone(later), sum)...); exposed != nil && m.hides(sum) {
+				if exposed := m.exposedBy(append(slices.Clone(later), sum)...); exposed != nil && (m.hides(sum) || r.mark(later...).meets(sum)) {
 					t.Fatalf("a model that was scored on %v now exposes %v", sum, exposed)
 				}
 			}
@@ -72,5 +72,14 @@ func TestAWeakCellThatNoSumHasSetApartExcludesNobody(t *testing.T) {
 	}
 	if in := r.Inherit(history, measuresOf(r, [][]int{everyone, everyone[5:]})); len(in.Cells) > 0 || !slices.Equal(in.Exposed, []int{0, 1}) {
 		t.Errorf("once the cell has been left out, it gives %v", in)
+	}
+}
+
+// The first hospital has 77% of what the second sees of a sum over all. Beside a new sum over the last five, it would have nearly all.
+func TestNoLaterSumSharpensAnOldOneThatWasOverTheLimit(t *testing.T) {
+	r, everyone := Rule{K: 5, Records: []uint64{10_000, 10_000, 10, 10, 10, 600, 600, 600, 600, 600}}, upTo(10)
+	history := History{Cells: [][]int{everyone[:5], everyone[5:]}}
+	if in := r.Inherit(history, measuresOf(r, [][]int{everyone, everyone[:5]})); len(in.Cells) > 0 {
+		t.Errorf("sums go on over %v", in.Cells)
 	}
 }

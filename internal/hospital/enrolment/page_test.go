@@ -26,7 +26,7 @@ func pageAfter(trust *identity.Trust, edit func(*agreement)) *Page {
 func TestAPageSaysWhatIsAgreedAndItsFingerprintCoversThat(t *testing.T) {
 	trust := lt.Must(identity.ReadTrust(offline(t, "").Trust))
 	usual := pageAfter(trust, func(*agreement) {})
-	for _, want := range []string{`given: "x"`, `compared with: "y"`, "epsilon = 8,", "77% of the time", "recognises your records", "for good", "no closing date", "None."} {
+	for _, want := range []string{`given: "x"`, `compared with: "y"`, "epsilon = 8,", "77% of the time", "recognises your records", "for good", "no closing date", "also for what you sent before", "None."} {
 		if !strings.Contains(fmt.Sprint(usual.Sections), want) {
 			t.Errorf("no %q is in %v", want, usual.Sections)
 		}
@@ -44,6 +44,10 @@ func TestAPageSaysWhatIsAgreedAndItsFingerprintCoversThat(t *testing.T) {
 		"the final":           func(a *agreement) { a.hospital.AddFinal("sepsis", "final.csv") },
 		"epsilon = 2,":        func(a *agreement) { a.hospital.AddTraining("sepsis", training) },
 		"allow_exact_sums": func(a *agreement) {
+			a.hospital.AddTraining("sepsis", settings.Training{Records: "t.csv", AllowExactSums: true})
+		},
+		"None can withdraw from the training set": func(a *agreement) {
+			a.terms.Noise.Withdrawals = 10
 			a.hospital.AddTraining("sepsis", settings.Training{Records: "t.csv", AllowExactSums: true})
 		},
 		"your staff approve": func(a *agreement) { a.hospital.Challenges[0].RequireApproval = true },

@@ -125,7 +125,7 @@ func (a agreement) readers() (l lines) {
 		"Two or more hospitals together can come closer, and %d can get yours exactly, but for your own noise.", k-1)
 	members := len(a.trust.Cards())
 	l.add("If over %d of the %d members are dishonest, they can have made-up hospitals summed with yours, and so get your counts. "+
-		"Any %d who pool their keys can read all that you ever encrypted, without noise.", identity.Faulty(members), members, a.threshold)
+		"Any %d who pool their keys can read all that you ever encrypted, without noise. If members are removed, fewer can, also for what you sent before.", identity.Faulty(members), members, a.threshold)
 	return l
 }
 
@@ -138,7 +138,10 @@ func (a agreement) duration() (l lines) {
 	l.add("All that is sent is kept for good, in public, and nobody can erase it. That includes the encrypted counts, which a large quantum computer could read.")
 	withdrawals := "A single patient cannot be taken out of the scores once the challenge has opened."
 	if most := a.terms.Noise.GetWithdrawals(); most > 0 || !a.isScored() {
-		withdrawals = fmt.Sprintf("Up to %d patients of a set, and at most one in a hundred, can withdraw from later totals. Their rows must stay in the enrolled file.", cmp.Or(most, form.MaxWithdrawals))
+		withdrawals = fmt.Sprintf("Up to %d patients of a set, and at most one in a hundred, can withdraw from later totals. Their rows must stay in the enrolled file, and models still run on them.", cmp.Or(most, form.MaxWithdrawals))
+	}
+	if t := a.training(); t != nil && t.Policy.ExactSums {
+		withdrawals += " None can withdraw from the training set while it allows jobs without noise."
 	}
 	l.add("The hospital can stop at any time, but can take nothing back. %s", withdrawals)
 	return l

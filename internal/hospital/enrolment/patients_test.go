@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,6 +155,25 @@ func TestAPatientWithdrawsWhileTheLedgerIsStopped(t *testing.T) {
 	}
 	if ids := lt.Must(cfg.ReadWithdrawn()); !slices.Equal(ids, []string{"a", "c"}) {
 		t.Errorf("the list has %q", ids)
+	}
+}
+
+// The members would see when it ran.
+func TestAWithdrawalAsksTheMembersOnlyAboutASetThatMayHaveThePatient(t *testing.T) {
+	for unserved, asks := range map[string]bool{"id,z\nc,1\n": false, "id,z\nA,1\n": true, "z\n1\n": true} {
+		cfg := offline(t, "[[challenge]]\nname = 'unserved'\nrecords = '"+ht.WriteFile(t, "records.csv", unserved)+"'\n")
+		var asked atomic.Bool
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			asked.Store(true)
+			http.NotFound(w, r)
+		}))
+		cfg.Routes.Proxy, cfg.Patience = proxy.URL, time.Second
+		_, err := Withdraw(t.Context(), cfg, []string{"a"})
+		proxy.Close()
+		ht.WantError(t, err, "not yet saved")
+		if asked.Load() != asks {
+			t.Errorf("beside %q, it asks: %t", unserved, !asks)
+		}
 	}
 }
 

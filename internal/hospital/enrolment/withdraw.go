@@ -46,7 +46,7 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	if err != nil {
 		return nil, err
 	}
-	holdings, err := r.holdings(ctx, listed)
+	holdings, err := r.holdings(ctx, listed, ids)
 	if err != nil {
 		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
 	}
@@ -89,12 +89,13 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 }
 
 // holdings reads the hospital's sets. The data folder has the terms of each that was ever reported on from it, so the members are asked only for others, and only if they answer.
-func (r *registrar) holdings(ctx context.Context, listed []settings.Listing) ([]holding, error) {
+// They see when they are asked, so that is only for a set that may have one of the patients.
+func (r *registrar) holdings(ctx context.Context, listed []settings.Listing, ids []string) ([]holding, error) {
 	served, err := r.memory.Served()
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(listed, func(l settings.Listing) bool { return served[l.Panel] == nil }) && r.reachesLedger(ctx) {
+	if slices.ContainsFunc(listed, func(l settings.Listing) bool { return served[l.Panel] == nil && mayHave(l, ids) }) && r.reachesLedger(ctx) {
 		if standings, err := r.survey(ctx, listed, false); err == nil {
 			return holdingsOf(standings), nil
 		}
@@ -125,6 +126,12 @@ func (r *registrar) holdings(ctx context.Context, listed []settings.Listing) ([]
 		holdings[i] = h
 	}
 	return holdings, context.Cause(ctx)
+}
+
+// mayHave is false only if a set's column of ids has none of some, in any spelling.
+func mayHave(l settings.Listing, ids []string) bool {
+	own, err := records.LoadIDs(l.Path, l.Limits.IDColumn)
+	return err != nil || len(own) == 0 || len(ids) == 0 || records.Loosen(own).Shared(records.Loosen(ids)) > 0
 }
 
 func (r *registrar) reachesLedger(ctx context.Context) bool {

@@ -192,7 +192,7 @@ func (p *population) scoreOf(records int, counted, noise []uint64, change func(*
 		}
 		row.Counts = append(row.Counts, count+noise[i])
 	}
-	if p.hasLiar {
+	if p.hasLiar || p.spec.Noise == nil { // with exact counts, no version has room to spare
 		row.Figures = version.Figures.Newest()
 	}
 	change(row)

@@ -239,6 +239,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [not-yet-reproduced](2027-01-09-not-yet-reproduced.md) | faults and eased checks that are known only from reading, and leads |
 | [one-page-to-accept](2027-01-10-one-page-to-accept.md) | why every operator accepts that a model may recognise its hospital, what the fingerprint covers, and which columns are refused |
 | [one-hospital-is-no-cover](2027-01-10-one-hospital-is-no-cover.md) | the limit of 75% against a hospital that subtracts its own results, and what becomes of challenges that are running |
+| [the-leaks-checked](2027-01-10-the-leaks-checked.md) | an independent test of the limit of 75%, the page, withdrawals and rejoining, and what a migration still shows |
 | [one-set-of-rules](2027-01-10-one-set-of-rules.md) | why old rules are never run, what the one migration must do, and how submissions before a final are ordered |
 | [patience](2027-01-10-patience.md) | why a score makes no patch, a hospital is gone after six hours, and first scores leave the spare budget |
 | [upgrading-without-old-rules](2027-01-10-upgrading-without-old-rules.md) | how members that were killed at different heights agree on a base, and how long scoring pauses |

@@ -243,3 +243,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [one-set-of-rules](2027-01-10-one-set-of-rules.md) | why old rules are never run, what the one migration must do, and how submissions before a final are ordered |
 | [patience](2027-01-10-patience.md) | why a score makes no patch, a hospital is gone after six hours, and first scores leave the spare budget |
 | [upgrading-without-old-rules](2027-01-10-upgrading-without-old-rules.md) | how members that were killed at different heights agree on a base, and how long scoring pauses |
+| [the-upgrade-checked](2027-01-10-the-upgrade-checked.md) | what an independent test of upgrades from each released version ran, found and did not try |

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -24,8 +24,8 @@ import (
 
 // clientOf returns a client of members who give only records, and counts the bytes of those. It also returns the first tally's receipt in outline.
 func clientOf(t *testing.T, c *lt.Consortium, sent *atomic.Int64) (*client.Client, []byte) {
-	tree := merkle.New(c.Store)
-	keys, r := merkle.NewRecorder(tree), c.Receipt(1)
+	tree := merkletree.New(c.Store)
+	keys, r := merkletree.NewRecorder(tree), c.Receipt(1)
 	r.Reports = nil
 	must(receipt.Read(ledger.NewView(c.At, keys).View, 1))
 	r.StateProof.Proof = must(tree.Outline(keys.Keys(), func(key string) bool { return state.EnrolledOn(key) != "" }))
@@ -36,7 +36,7 @@ func clientOf(t *testing.T, c *lt.Consortium, sent *atomic.Int64) (*client.Clien
 			page, size := new(wire.Records), 0
 			for _, key := range must(wire.Decode[wire.RecordsRequest](must(io.ReadAll(r.Body)))).Keys {
 				if size < wire.FullReportsBytes {
-					record := must(merkle.New(c.Store).Get([]byte(key)))
+					record := must(merkletree.New(c.Store).Get([]byte(key)))
 					page.Records, size = append(page.Records, record), size+len(record)
 				}
 			}

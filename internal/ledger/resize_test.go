@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -257,7 +257,7 @@ func TestReceiptsAndTheAuditOutlastChangesOfSize(t *testing.T) {
 
 func wantCleanAudit(t *testing.T, c *lt.Consortium) {
 	t.Helper()
-	store, record, outcome := new(merkle.Memory), audit.NewRecord(), lt.Must(ledger.Genesis(c.Trust))
+	store, record, outcome := new(merkletree.Memory), audit.NewRecord(), lt.Must(ledger.Genesis(c.Trust))
 	for _, block := range c.Blocks {
 		store.Apply(outcome.Writes)
 		lt.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	longwork "github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -68,7 +68,7 @@ type Config struct {
 func Run(ctx context.Context, config Config) (*Report, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	a := &auditor{Config: config, store: new(merkle.Memory), record: NewRecord(), giveUp: giveUp, checkedEarlier: new(atomic.Int64)}
+	a := &auditor{Config: config, store: new(merkletree.Memory), record: NewRecord(), giveUp: giveUp, checkedEarlier: new(atomic.Int64)}
 	var err error
 	a.progress, err = openProgress(config.Progress, config.Trust.ID)
 	if err != nil {
@@ -121,7 +121,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 
 type auditor struct {
 	Config
-	store  *merkle.Memory
+	store  *merkletree.Memory
 	at     *wire.Checkpoint
 	record *Record
 	giveUp context.CancelCauseFunc // ends the audit with an error, and no verdict
@@ -137,7 +137,7 @@ func (a *auditor) limit(ctx context.Context) (context.Context, context.CancelFun
 	return context.WithTimeoutCause(ctx, a.Patience, fmt.Errorf("%v passed", a.Patience))
 }
 
-func (a *auditor) view() *ledger.View { return ledger.NewView(a.at, merkle.New(a.store)) }
+func (a *auditor) view() *ledger.View { return ledger.NewView(a.at, merkletree.New(a.store)) }
 
 // resume puts the replay where an earlier audit left it, if any did.
 func (a *auditor) resume() error {

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -68,13 +68,13 @@ func rewriting[T any, P wire.Pointer[T]](change func(P)) func([]byte) []byte {
 
 // recordWith replays a history, with every write of one key rewritten, or left out if that gives nil.
 func recordWith(c *ledgertest.Consortium, key string, rewrite func([]byte) []byte) *audit.Record {
-	record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
+	record, store, outcome := audit.NewRecord(), new(merkletree.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
 	for _, block := range c.Blocks {
 		store.Apply(outcome.Writes)
 		outcome = ledgertest.Must(ledger.Apply(store, outcome.Checkpoint, block))
-		var seen []merkle.Write
+		var seen []merkletree.Write
 		for _, w := range outcome.Writes {
-			if string(w.Key) == merkle.ValuePrefix+key {
+			if string(w.Key) == merkletree.ValuePrefix+key {
 				w.Value = rewrite(w.Value)
 				if w.Value == nil {
 					continue

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -115,7 +115,7 @@ type replayHead struct {
 }
 
 // saveReplay keeps the state at a checkpoint, and what the record has learnt on the way there.
-func (p *progress) saveReplay(at *wire.Checkpoint, store *merkle.Memory, past *Past) error {
+func (p *progress) saveReplay(at *wire.Checkpoint, store *merkletree.Memory, past *Past) error {
 	if p == nil {
 		return nil
 	}
@@ -134,12 +134,12 @@ func (p *progress) saveReplay(at *wire.Checkpoint, store *merkle.Memory, past *P
 				return err
 			}
 		}
-		return errors.Join(out.Encode([]merkle.Write{}), buffer.Flush())
+		return errors.Join(out.Encode([]merkletree.Write{}), buffer.Flush())
 	})
 }
 
 // loadReplay fills an empty store, and returns no checkpoint if the replay must begin at the genesis.
-func (p *progress) loadReplay(store *merkle.Memory) (*wire.Checkpoint, *Record, error) {
+func (p *progress) loadReplay(store *merkletree.Memory) (*wire.Checkpoint, *Record, error) {
 	if p == nil {
 		return nil, nil, nil
 	}
@@ -158,7 +158,7 @@ func (p *progress) loadReplay(store *merkle.Memory) (*wire.Checkpoint, *Record, 
 	return at, record, nil
 }
 
-func (p *progress) readReplay(in *gob.Decoder, store *merkle.Memory) (*wire.Checkpoint, *Record, error) {
+func (p *progress) readReplay(in *gob.Decoder, store *merkletree.Memory) (*wire.Checkpoint, *Record, error) {
 	var (
 		head replayHead
 		past Past
@@ -173,9 +173,9 @@ func (p *progress) readReplay(in *gob.Decoder, store *merkle.Memory) (*wire.Chec
 	if !bytes.Equal(head.Sum, wire.Digest("replayed", head.Checkpoint, head.Past)) || !bytes.Equal(at.Consortium, p.consortium) {
 		return nil, nil, errors.New("its checkpoint is another")
 	}
-	var state []merkle.Write
+	var state []merkletree.Write
 	for {
-		var values []merkle.Write
+		var values []merkletree.Write
 		if err := in.Decode(&values); err != nil {
 			return nil, nil, err
 		}
@@ -184,7 +184,7 @@ func (p *progress) readReplay(in *gob.Decoder, store *merkle.Memory) (*wire.Chec
 		}
 		state = append(state, values...)
 	}
-	root, writes, err := merkle.New(store).Update(state)
+	root, writes, err := merkletree.New(store).Update(state)
 	if err != nil || !bytes.Equal(root[:], at.Root) {
 		return nil, nil, errors.Join(err, errors.New("its state is not that of its checkpoint"))
 	}

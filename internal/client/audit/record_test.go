@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -27,7 +27,7 @@ func TestRecord(t *testing.T) {
 	c.Save("bob", "sepsis", "open")
 	v := c.View()
 	history := []*ledger.Outcome{ledgertest.Must(ledger.Genesis(c.Trust))}
-	store := new(merkle.Memory)
+	store := new(merkletree.Memory)
 	for i, block := range c.Blocks {
 		store.Apply(history[i].Writes)
 		history = append(history, ledgertest.Must(ledger.Apply(store, history[i].Checkpoint, block)))
@@ -79,7 +79,7 @@ func TestRecord(t *testing.T) {
 		record := audit.NewRecord()
 		for _, outcome := range append(slices.Clip(history), &ledger.Outcome{
 			Checkpoint: &wire.Checkpoint{Height: now.Height, TimeMs: now.TimeMs},
-			Writes:     []merkle.Write{{Key: []byte(merkle.ValuePrefix + test.key), Value: wire.Encode(test.value)}},
+			Writes:     []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}},
 		}) {
 			if err := record.Observe(outcome.Checkpoint, outcome.Writes); err != nil {
 				t.Fatal(err)
@@ -94,8 +94,8 @@ func TestRecord(t *testing.T) {
 func TestRecordFindsAChallengeOpenedWithAnInheritedKey(t *testing.T) {
 	record := audit.NewRecord()
 	genesis := ledgertest.Must(ledger.Genesis(ledgertest.Found(1, 1).Trust))
-	opened := merkle.Write{Key: []byte(merkle.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(&wire.Challenge{KeyEpoch: 1, Open: true})}
-	for height, writes := range [][]merkle.Write{genesis.Writes, {opened}} {
+	opened := merkletree.Write{Key: []byte(merkletree.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(&wire.Challenge{KeyEpoch: 1, Open: true})}
+	for height, writes := range [][]merkletree.Write{genesis.Writes, {opened}} {
 		ledgertest.Must(0, record.Observe(&wire.Checkpoint{Height: uint64(height), Roster: 1}, writes))
 	}
 	if _, findings := failed(record.Check()); !strings.Contains(fmt.Sprint(findings), "earlier roster") {
@@ -113,7 +113,7 @@ func TestRecordLetsAnUnopenedChallengeMoveOnlyToALaterRostersKey(t *testing.T) {
 	c := ledgertest.New(4)
 	c.Pass(ledgertest.ChallengeMotion(c.Spec("sepsis")))
 	c.Change(c.Replacement(0, 4))
-	record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
+	record, store, outcome := audit.NewRecord(), new(merkletree.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
 	for _, block := range c.Blocks {
 		ledgertest.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
 		store.Apply(outcome.Writes)
@@ -126,7 +126,7 @@ func TestRecordLetsAnUnopenedChallengeMoveOnlyToALaterRostersKey(t *testing.T) {
 	}
 	for i, epoch := range []uint32{1, 7} { // back to the old key, and then to one that nobody made
 		challenge.KeyEpoch = epoch
-		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkle.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(challenge)}}))
+		ledgertest.Must(0, record.Observe(c.At, []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(challenge)}}))
 		if _, findings := failed(record.Check()); strings.Count(fmt.Sprint(findings), "the terms of sepsis changed") != i+1 {
 			t.Errorf("a move to key %d gave %s", epoch, findings)
 		}

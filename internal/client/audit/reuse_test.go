@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -39,7 +39,7 @@ func TestRecordTakesChallengesOnTheSameRecordsTogether(t *testing.T) {
 		{"tally/3", changed(c.Tally(2), func(t *wire.Tally) { t.Number, t.Seal, t.Reserved = 3, nil, first.Noise.Budget/2 }), "noise", "more than its privacy budget"},
 	} {
 		record := observed(c)
-		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkle.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
+		ledgertest.Must(0, record.Observe(c.At, []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
 		checks := record.Check()
 		findings := checks[slices.IndexFunc(checks, func(c audit.Check) bool { return c.Name == test.check })].Findings
 		if (len(findings) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(findings), test.finding) {
@@ -50,7 +50,7 @@ func TestRecordTakesChallengesOnTheSameRecordsTogether(t *testing.T) {
 
 // observed returns the record of a consortium's whole history.
 func observed(c *ledgertest.Consortium) *audit.Record {
-	record, store, outcome := audit.NewRecord(), new(merkle.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
+	record, store, outcome := audit.NewRecord(), new(merkletree.Memory), ledgertest.Must(ledger.Genesis(c.Trust))
 	for _, block := range c.Blocks {
 		ledgertest.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
 		store.Apply(outcome.Writes)

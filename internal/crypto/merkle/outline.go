@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/trie"
 )
 
 // An Outline is a proof that lacks some values, which its reader may hold already, or can get from anyone.
@@ -16,7 +18,7 @@ type Outline struct {
 	gaps    [][2]int // where the leaf of each of those begins and ends
 }
 
-// VerifyOutline is [Verify] for what [Tree.Outline] gives.
+// VerifyOutline is [Verify] for what merkletree.Tree.Outline gives.
 func VerifyOutline(root Hash, encoded []byte) (*Outline, error) {
 	o := &Outline{encoded: bytes.Clone(encoded)}
 	o.outline = o
@@ -27,17 +29,17 @@ func VerifyOutline(root Hash, encoded []byte) (*Outline, error) {
 }
 
 // readGap reads what follows the kind of a withheld leaf.
-func (o *Outline) readGap(d *decoder) subtree {
-	begins := len(o.encoded) - len(d.rest) - 1
-	digest, key := d.hash(), d.value()
+func (o *Outline) readGap(d *trie.Decoder) trie.Subtree {
+	begins := len(o.encoded) - len(d.Rest) - 1
+	digest, key := d.Hash(), d.Value()
 	o.Keys, o.Hashes = append(o.Keys, key), append(o.Hashes, digest[:])
-	o.gaps = append(o.gaps, [2]int{begins, len(o.encoded) - len(d.rest)})
+	o.gaps = append(o.gaps, [2]int{begins, len(o.encoded) - len(d.Rest)})
 	path := sha256.Sum256(key)
 	o.leaves[path] = nil
-	return subtree{kind: leaf, path: path, digest: digest}
+	return trie.Subtree{Kind: trie.Leaf, Path: path, Digest: digest}
 }
 
-// Fill returns what [Tree.Prove] would have, given the value of each of the outline's Keys.
+// Fill returns what merkletree.Tree.Prove would have, given the value of each of the outline's Keys.
 func (o *Outline) Fill(values [][]byte) []byte {
 	size := len(o.encoded)
 	for _, value := range values {
@@ -45,7 +47,7 @@ func (o *Outline) Fill(values [][]byte) []byte {
 	}
 	proof, from := make([]byte, 0, size), 0
 	for i, gap := range o.gaps {
-		proof = appendLeaf(append(proof, o.encoded[from:gap[0]]...), openLeaf, sha256.Sum256(o.Keys[i]), values[i])
+		proof = trie.AppendLeaf(append(proof, o.encoded[from:gap[0]]...), trie.OpenLeaf, sha256.Sum256(o.Keys[i]), values[i])
 		from = gap[1]
 	}
 	return append(proof, o.encoded[from:]...)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
@@ -28,23 +28,23 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 
 	// stateProof shows a record that owes some tallies, and carries some of those.
 	stateProof := func(signer *identity.Key, height uint64, owed, carried []uint64) *wire.StateProof {
-		state := []merkle.Write{{Key: []byte("hospital/north"), Value: wire.Encode(&wire.Hospital{Duties: []*wire.Duty{{Panel: "p", Owed: owed}}})}}
+		state := []merkletree.Write{{Key: []byte("hospital/north"), Value: wire.Encode(&wire.Hospital{Duties: []*wire.Duty{{Panel: "p", Owed: owed}}})}}
 		shown := [][]byte{state[0].Key}
 		for _, number := range owed {
 			key := fmt.Appendf(nil, "tally/%d", number)
-			state = append(state, merkle.Write{Key: key, Value: wire.Encode(&wire.Tally{Number: number})})
+			state = append(state, merkletree.Write{Key: key, Value: wire.Encode(&wire.Tally{Number: number})})
 			if slices.Contains(carried, number) {
 				shown = append(shown, key)
 			}
 		}
-		store := new(merkle.Memory)
-		root, writes, err := merkle.New(store).Update(state)
+		store := new(merkletree.Memory)
+		root, writes, err := merkletree.New(store).Update(state)
 		ht.WantError(t, err, "")
 		store.Apply(writes)
 		c := &wire.Checkpoint{Consortium: trust.ID, Height: height, TimeMs: int64(height), Root: root[:]}
 		return &wire.StateProof{
 			Certificate: &wire.Certificate{Checkpoint: c, Endorsements: []*wire.Endorsement{{Signature: checkpoint.Sign(signer, c)}}},
-			Proof:       lt.Must(merkle.New(store).Prove(shown)),
+			Proof:       lt.Must(merkletree.New(store).Prove(shown)),
 		}
 	}
 	for _, step := range []struct {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -141,9 +141,9 @@ func TestAFalseDealIsRecordedAndIsNoPartOfTheKey(t *testing.T) {
 	defer liar.Close()
 	genesis, err := ledger.Genesis(c.Trust)
 	ok(t, err)
-	state := new(merkle.Memory)
+	state := new(merkletree.Memory)
 	state.Apply(genesis.Writes)
-	ok(t, liar.Post(c.ctx, ledgertest.BadDealing(ledger.NewView(genesis.Checkpoint, merkle.New(state)), dealer)))
+	ok(t, liar.Post(c.ctx, ledgertest.BadDealing(ledger.NewView(genesis.Checkpoint, merkletree.New(state)), dealer)))
 
 	ok(t, c.Up(c.ctx, nil))
 	c.expectLiars(c.Members[dealer])

@@ -19,7 +19,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -69,7 +69,7 @@ func (f Folder) WriteLedger(trust *identity.Trust, blocks []*wire.Block) error {
 
 // replay returns a line for each block: its height, the state's root, and the hash of the whole checkpoint. It also returns the last state.
 func replay(trust *identity.Trust, blocks []*wire.Block) (roots []byte, last *wire.SnapshotPart, _ error) {
-	store := new(merkle.Memory)
+	store := new(merkletree.Memory)
 	outcome, err := ledger.Genesis(trust)
 	for i := 0; err == nil; i++ {
 		store.Apply(outcome.Writes)
@@ -86,9 +86,9 @@ func lineOf(at *wire.Checkpoint) []byte {
 	return fmt.Appendf(nil, "%d %x %x\n", at.Height, at.Root, wire.Hash(wire.Encode(at)))
 }
 
-func stateOf(at *wire.Checkpoint, store *merkle.Memory) *wire.SnapshotPart {
+func stateOf(at *wire.Checkpoint, store *merkletree.Memory) *wire.SnapshotPart {
 	state, records := &wire.SnapshotPart{Checkpoint: at}, store.Values()
-	slices.SortFunc(records, func(a, b merkle.Write) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(records, func(a, b merkletree.Write) int { return bytes.Compare(a.Key, b.Key) })
 	for _, record := range records {
 		state.Keys, state.Values = append(state.Keys, record.Key), append(state.Values, record.Value)
 	}

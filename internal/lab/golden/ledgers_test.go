@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -59,7 +59,7 @@ func TestEveryStoredLedgerMigratesAndGoesOn(t *testing.T) {
 }
 
 // auditFromBase migrates a state, runs on, and requires every check of the audit to pass.
-func auditFromBase(t *testing.T, at *wire.Checkpoint, store *merkle.Memory) {
+func auditFromBase(t *testing.T, at *wire.Checkpoint, store *merkletree.Memory) {
 	record := lt.Must(audit.NewRecord().AtBase(0, at, store.Values(), slices.Repeat([]int{4}, int(at.Roster))))
 	view := viewAfter(at, store, 50, func(o *ledger.Outcome) { lt.Must(0, record.Observe(o.Checkpoint, o.Writes)) })
 	if view.At().Rules != version.Rules {
@@ -147,24 +147,24 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 }
 
 // viewAfter runs empty blocks on a state. The first follows a recovery, as after an upgrade.
-func viewAfter(at *wire.Checkpoint, store *merkle.Memory, blocks int, see func(*ledger.Outcome)) *ledger.View {
+func viewAfter(at *wire.Checkpoint, store *merkletree.Memory, blocks int, see func(*ledger.Outcome)) *ledger.View {
 	for i := range blocks {
 		outcome := lt.Must(ledger.Apply(store, at, &wire.Block{Height: at.Height + 1, TimeMs: at.TimeMs + 500, Recovered: i == 0}))
 		store.Apply(outcome.Writes)
 		see(outcome)
 		at = outcome.Checkpoint
 	}
-	return ledger.NewView(at, merkle.New(store))
+	return ledger.NewView(at, merkletree.New(store))
 }
 
 // readState fails unless the records have the checkpoint's root.
-func readState(t *testing.T, path string) (*wire.Checkpoint, *merkle.Memory) {
-	state, store := lt.Must(wire.Decode[wire.SnapshotPart](lt.Must(io.ReadAll(unzipped(t, path))))), new(merkle.Memory)
-	var records []merkle.Write
+func readState(t *testing.T, path string) (*wire.Checkpoint, *merkletree.Memory) {
+	state, store := lt.Must(wire.Decode[wire.SnapshotPart](lt.Must(io.ReadAll(unzipped(t, path))))), new(merkletree.Memory)
+	var records []merkletree.Write
 	for i, key := range state.Keys {
-		records = append(records, merkle.Write{Key: key, Value: state.Values[i]})
+		records = append(records, merkletree.Write{Key: key, Value: state.Values[i]})
 	}
-	root, writes, err := merkle.New(store).Update(records)
+	root, writes, err := merkletree.New(store).Update(records)
 	if err != nil || !bytes.Equal(root[:], state.Checkpoint.Root) {
 		t.Fatalf("%s does not have its checkpoint's root (%v)", path, err)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -27,8 +27,8 @@ func (c *Consortium) Certify(at *wire.Checkpoint) *wire.Certificate {
 
 // StateProof returns certified proof of what a function reads from the present state.
 func (c *Consortium) StateProof(read func(*ledger.View)) *wire.StateProof {
-	tree := merkle.New(c.Store)
-	keys := merkle.NewRecorder(tree)
+	tree := merkletree.New(c.Store)
+	keys := merkletree.NewRecorder(tree)
 	read(ledger.NewView(c.At, keys))
 	return &wire.StateProof{Certificate: c.Certify(c.At), Proof: Must(tree.Prove(keys.Keys()))}
 }
@@ -74,8 +74,8 @@ func Forge[T any, P wire.Pointer[T]](c *Consortium, key string, change func(P)) 
 
 // ForgeBytes is [Forge] for a value that need not be a record at all.
 func (c *Consortium) ForgeBytes(key string, change func([]byte) []byte) {
-	tree := merkle.New(c.Store)
-	root, writes, err := tree.Update([]merkle.Write{{Key: []byte(key), Value: change(Must(tree.Get([]byte(key))))}})
+	tree := merkletree.New(c.Store)
+	root, writes, err := tree.Update([]merkletree.Write{{Key: []byte(key), Value: change(Must(tree.Get([]byte(key))))}})
 	c.Store.Apply(Must(writes, err))
 	c.At = proto.CloneOf(c.At)
 	c.At.Root = root[:]

@@ -8,7 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,13 +27,13 @@ func Stored(version int, scene string) *Consortium {
 	Must(0, json.NewDecoder(Must(gzip.NewReader(bytes.NewReader(packed)))).Decode(&file))
 	c := &Consortium{
 		Trust: Must(identity.NewTrust(Must(wire.Decode[wire.Genesis](file.Genesis)))), At: Must(wire.Decode[wire.Checkpoint](file.At)),
-		Store: new(merkle.Memory), Blobs: map[string][]byte{}, keys: map[string]*identity.Key{},
+		Store: new(merkletree.Memory), Blobs: map[string][]byte{}, keys: map[string]*identity.Key{},
 	}
 	for _, name := range file.Parties {
 		c.keys[name] = identity.KeyFromSeed(sha256.Sum256([]byte(name)))
 	}
 	for _, pair := range file.Store {
-		c.Store.Apply([]merkle.Write{{Key: pair[0], Value: pair[1]}})
+		c.Store.Apply([]merkletree.Write{{Key: pair[0], Value: pair[1]}})
 	}
 	for _, pair := range file.Blobs {
 		c.Blobs[string(pair[0])] = pair[1]

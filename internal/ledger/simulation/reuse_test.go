@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -171,7 +171,7 @@ func (r *reuse) report() [][]byte {
 // checkReuse audits the whole history, which takes the sums and the budgets of all the challenges together.
 func (r *reuse) checkReuse() {
 	r.record = audit.NewRecord()
-	store, outcome := new(merkle.Memory), ledgertest.Must(ledger.Genesis(r.Trust))
+	store, outcome := new(merkletree.Memory), ledgertest.Must(ledger.Genesis(r.Trust))
 	for _, block := range r.Blocks {
 		r.observe(outcome)
 		store.Apply(outcome.Writes)

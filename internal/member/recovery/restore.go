@@ -17,7 +17,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -306,7 +306,7 @@ func (s *restoration) fill(db *statedb.DB, at *wire.Checkpoint, checked []*wire.
 
 // checkTurns needs the restored state, which alone says when each member was replaced.
 func checkTurns(db *statedb.DB, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
-	roster, err := ledger.NewView(at, merkle.New(db)).Roster()
+	roster, err := ledger.NewView(at, merkletree.New(db)).Roster()
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -41,7 +41,7 @@ func stopWith(t *testing.T, change func(*wire.Tally)) *stoppedMembers {
 			records[i].Value = wire.Encode(tally)
 		}
 	}
-	root, writes, err := merkle.New(new(merkle.Memory)).Update(records)
+	root, writes, err := merkletree.New(new(merkletree.Memory)).Update(records)
 	m.At.Root = lt.Must(root[:], err)
 	for id := range m.dirs {
 		m.dirs[id] = t.TempDir()

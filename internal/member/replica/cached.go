@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
@@ -45,10 +45,10 @@ func (r *Replica) ReadCached(read func(*ledger.View) error) error {
 	defer s.snapshot.Release()
 	c.reads++
 	if c.view == nil || c.reads > cachedReads {
-		c.view, c.reads = ledger.NewView(s.at, merkle.New(s.memo)), 0
+		c.view, c.reads = ledger.NewView(s.at, merkletree.New(s.memo)), 0
 	} else if height := c.view.At().Height; height != s.at.Height {
 		written, known := r.writtenBetween(height, s.at.Height)
-		c.view = c.view.MoveTo(s.at, merkle.New(s.memo), written)
+		c.view = c.view.MoveTo(s.at, merkletree.New(s.memo), written)
 		if !known {
 			c.view, c.reads = c.view.Fresh(), 0
 		}

@@ -3,7 +3,7 @@ package replica
 import (
 	"math"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -26,7 +26,7 @@ type Membership struct {
 }
 
 func (r *Replica) readMembership(at *wire.Checkpoint, snapshot *statedb.Snapshot) (_ *Membership, err error) {
-	v, m := ledger.NewView(at, merkle.New(snapshot)), &Membership{self: nobody}
+	v, m := ledger.NewView(at, merkletree.New(snapshot)), &Membership{self: nobody}
 	m.Roster, err = v.Roster()
 	if err != nil {
 		return nil, err

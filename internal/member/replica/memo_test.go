@@ -6,16 +6,16 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 )
 
 func TestAMemoReadsAsItsStoreDoesAndStaysBounded(t *testing.T) {
-	store := new(merkle.Memory)
+	store := new(merkletree.Memory)
 	key := func() []byte { return fmt.Append(nil, rand.N(300)) }
-	draw := func() (writes []merkle.Write) {
+	draw := func() (writes []merkletree.Write) {
 		for range 400 {
 			values := [][]byte{nil, {}, bytes.Repeat(key(), 30_000)}
-			writes = append(writes, merkle.Write{Key: key(), Value: values[rand.N(len(values))]})
+			writes = append(writes, merkletree.Write{Key: key(), Value: values[rand.N(len(values))]})
 		}
 		store.Apply(writes)
 		return writes
@@ -35,14 +35,14 @@ func TestAMemoReadsAsItsStoreDoesAndStaysBounded(t *testing.T) {
 }
 
 func TestAMemoTakesNothingOutdatedFromEarlierOnes(t *testing.T) {
-	random, store := rand.New(rand.NewPCG(1, 0)), new(merkle.Memory)
+	random, store := rand.New(rand.NewPCG(1, 0)), new(merkletree.Memory)
 	key := func() []byte { return fmt.Append(nil, random.IntN(12)) }
 	memos := make([]*memo, keptMemos)
 	for block := range 300 {
-		var writes []merkle.Write
+		var writes []merkletree.Write
 		for range random.IntN(4) {
 			values := [][]byte{nil, fmt.Append(nil, block), fmt.Append(nil, -block), make([]byte, maxMemoBytes/2+block)}
-			writes = append(writes, merkle.Write{Key: key(), Value: values[random.IntN(len(values))]})
+			writes = append(writes, merkletree.Write{Key: key(), Value: values[random.IntN(len(values))]})
 		}
 		store.Apply(writes)
 		m := newMemo(store, writes, memos[keptMemos-1])

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	ledgerstate "github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -38,8 +38,8 @@ func (r *Replica) Reach(ctx context.Context, height uint64) error {
 // Reading is what a function has read from the certified state.
 type Reading struct {
 	state *state
-	tree  *merkle.Tree
-	keys  *merkle.Recorder
+	tree  *merkletree.Tree
+	keys  *merkletree.Recorder
 
 	withholds func(key string) bool // nil unless its proof is an outline
 }
@@ -51,8 +51,8 @@ func (r *Replica) ReadCertified(read func(*ledger.View, *Reading) error) error {
 		return err
 	}
 	defer s.snapshot.Release()
-	tree := merkle.New(s.memo)
-	reading := &Reading{state: s, tree: tree, keys: merkle.NewRecorder(tree)}
+	tree := merkletree.New(s.memo)
+	reading := &Reading{state: s, tree: tree, keys: merkletree.NewRecorder(tree)}
 	return read(ledger.NewView(s.at, reading.keys), reading)
 }
 

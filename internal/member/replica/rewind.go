@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -155,9 +156,9 @@ type rewound struct {
 	old   map[string][]byte // what those blocks overwrote; nil for a key that was absent
 }
 
-// nodes is [merkle.Tree.Nodes].
+// nodes is [merkletree.Tree.Nodes].
 func (s rewound) nodes(visit func(node []byte) error) error {
-	return s.later.InOrder(func(later merkle.Reader) error { return merkle.New(overwritten{later, s.old}).Nodes(visit) })
+	return s.later.InOrder(func(later merkle.Reader) error { return merkletree.New(overwritten{later, s.old}).Nodes(visit) })
 }
 
 // An overwritten is a store in which some keys have their old values.
@@ -177,13 +178,13 @@ func (s overwritten) Get(key []byte) ([]byte, error) {
 func (s rewound) records(visit func(key, value []byte) bool) error {
 	var changed []string
 	for _, stored := range slices.Sorted(maps.Keys(s.old)) {
-		if key, isRecord := strings.CutPrefix(stored, merkle.ValuePrefix); isRecord {
+		if key, isRecord := strings.CutPrefix(stored, merkletree.ValuePrefix); isRecord {
 			changed = append(changed, key)
 		}
 	}
 	going := true
 	visitChanged := func() {
-		value := s.old[merkle.ValuePrefix+changed[0]]
+		value := s.old[merkletree.ValuePrefix+changed[0]]
 		going = value == nil || visit([]byte(changed[0]), value)
 		changed = changed[1:]
 	}

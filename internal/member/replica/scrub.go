@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -38,7 +39,7 @@ func (r *Replica) Scrub(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errFalseBlocks):
 		return r.DB.MarkDamaged(errors.New("its blocks do not lead to its checkpoint"))
-	case errors.Is(err, merkle.ErrDamaged):
+	case errors.Is(err, merkletree.ErrDamaged):
 		return r.DB.MarkDamaged(err)
 	}
 	return err
@@ -83,6 +84,8 @@ func (r *Replica) checkState(rest func() error) error {
 	}
 	var readErr error
 	values := func(yield func(key, value []byte) bool) { readErr = snapshot.Entries(nil, yield) }
-	err = snapshot.InOrder(func(store merkle.Reader) error { return merkle.New(store).Check(merkle.Hash(at.Root), values, rest) })
+	err = snapshot.InOrder(func(store merkle.Reader) error {
+		return merkletree.New(store).Check(merkle.Hash(at.Root), values, rest)
+	})
 	return cmp.Or(readErr, err) // a read that failed part of the way is no sign of damage
 }

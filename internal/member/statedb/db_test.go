@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/vfs/errorfs"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -44,7 +45,7 @@ func block(height uint64) []byte { return bytes.Repeat(key(height), 300) }
 func commit(t *testing.T, db *DB, first, last uint64) {
 	t.Helper()
 	for height := first; height <= last; height++ {
-		root, writes, err := merkle.New(db).Update([]merkle.Write{
+		root, writes, err := merkletree.New(db).Update([]merkletree.Write{
 			{Key: key(height), Value: block(height)}, {Key: key(height / 2)}, {Key: nil, Value: []byte{}},
 		})
 		must(t, err)
@@ -57,14 +58,14 @@ func check(t *testing.T, v view) uint64 {
 	t.Helper()
 	height, head, err := v.Head()
 	must(t, err)
-	var entries []merkle.Write
+	var entries []merkletree.Write
 	must(t, v.Entries(nil, func(key, value []byte) bool {
-		entries = append(entries, merkle.Write{Key: key, Value: value})
+		entries = append(entries, merkletree.Write{Key: key, Value: value})
 		return true
 	}))
-	rebuilt, _, err := merkle.New(new(merkle.Memory)).Update(entries)
+	rebuilt, _, err := merkletree.New(new(merkletree.Memory)).Update(entries)
 	must(t, err)
-	proof, err := merkle.New(v).Prove([][]byte{nil, key(height)})
+	proof, err := merkletree.New(v).Prove([][]byte{nil, key(height)})
 	must(t, err)
 	if _, err := merkle.Verify(rebuilt, proof); err != nil || !bytes.Equal(rebuilt[:], head) {
 		t.Fatalf("height %d: the entries give %x (%v), but the head is %x", height, rebuilt, err, head)
@@ -140,8 +141,8 @@ func TestRangesAndNotes(t *testing.T) {
 	}
 
 	for _, value := range [][]byte{[]byte("x"), {}, nil} {
-		must(t, db.Put(merkle.NodePrefix, value))
-		if got, err := db.Value(merkle.NodePrefix); err != nil || !bytes.Equal(got, value) || (got == nil) != (value == nil) {
+		must(t, db.Put(merkletree.NodePrefix, value))
+		if got, err := db.Value(merkletree.NodePrefix); err != nil || !bytes.Equal(got, value) || (got == nil) != (value == nil) {
 			t.Errorf("got %q, %v, want %q", got, err, value)
 		}
 		check(t, db.view)

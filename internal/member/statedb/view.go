@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 )
 
 // Snapshot is the database as it was at one moment, whatever is committed later.
@@ -38,7 +38,7 @@ type view struct {
 	refs   *references
 }
 
-// Get reads the state tree's store. To read the ledger's keys, wrap it in [merkle.New].
+// Get reads the state tree's store. To read the ledger's keys, wrap it in [merkletree.New].
 func (v view) Get(key []byte) ([]byte, error) { return v.get(stateKey(key)) }
 
 // Head returns the height and head of the latest commit, or 0 and nil if there is none.
@@ -68,7 +68,7 @@ func (v view) Blocks(first, last uint64, visit func(height uint64, block []byte)
 // with the first that is not below from, until visit returns false. Written to an
 // empty tree in any batches, they give the same root. visit may keep them.
 func (v view) Entries(from []byte, visit func(key, value []byte) bool) error {
-	const prefix = stateArea + merkle.ValuePrefix
+	const prefix = stateArea + merkletree.ValuePrefix
 	end := []byte(prefix)
 	end[len(end)-1]++
 	return v.scan(append([]byte(prefix), from...), end, func(key, value []byte) bool {

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -22,7 +22,7 @@ func TestReviewsCostNoMoreForALongerQueue(t *testing.T) {
 		r, agenda := &reviewer{Worker: lt.Must(New(t.Context(), Config{Replica: held}))}, lt.Must(c.View().Agenda())
 		reads, seen := 0, map[string]bool{}
 		for range reviews {
-			state := merkle.NewRecorder(merkle.New(c.Store))
+			state := merkletree.NewRecorder(merkletree.New(c.Store))
 			lt.Must(0, r.reviewQueue(ledger.NewView(c.At, state), agenda))
 			for _, key := range state.Keys() {
 				reads, seen[string(key)] = reads+1, true

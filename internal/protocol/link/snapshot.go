@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -14,8 +15,8 @@ const SnapshotPartBytes = 1 << 20
 
 // ReadSnapshot takes the state at a checkpoint that is known to be true, from the parts that next returns after the first.
 // It checks each node and record against the checkpoint's root, and then hands on the writes that store them.
-func ReadSnapshot(at *wire.Checkpoint, next func() (*wire.SnapshotPart, error), store func([]merkle.Write) error) error {
-	for state := merkle.NewCopy(merkle.Hash(at.Root)); !state.Done(); {
+func ReadSnapshot(at *wire.Checkpoint, next func() (*wire.SnapshotPart, error), store func([]merkletree.Write) error) error {
+	for state := merkletree.NewCopy(merkle.Hash(at.Root)); !state.Done(); {
 		part, err := next()
 		if err != nil {
 			return fmt.Errorf("the snapshot stopped short: %w", err)
@@ -35,7 +36,7 @@ func ReadSnapshot(at *wire.Checkpoint, next func() (*wire.SnapshotPart, error), 
 }
 
 // checkPart returns the writes that store a part, and its size as the sender counts it.
-func checkPart(state *merkle.Copy, part *wire.SnapshotPart) (writes []merkle.Write, size int, _ error) {
+func checkPart(state *merkletree.Copy, part *wire.SnapshotPart) (writes []merkletree.Write, size int, _ error) {
 	if len(part.Keys) != len(part.Values) {
 		return nil, 0, errors.New("the snapshot's keys and values do not pair up")
 	}

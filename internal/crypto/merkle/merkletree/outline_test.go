@@ -1,4 +1,4 @@
-package merkle
+package merkletree
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 )
 
 func TestAFilledOutlineIsTheProof(t *testing.T) {
@@ -16,7 +18,7 @@ func TestAFilledOutlineIsTheProof(t *testing.T) {
 		encoded, _ := New(store).Outline(keys, func(key string) bool {
 			return slices.ContainsFunc(left, func(other []byte) bool { return key == string(other) })
 		})
-		o, err := VerifyOutline(root, encoded)
+		o, err := merkle.VerifyOutline(root, encoded)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,7 +33,7 @@ func TestAFilledOutlineIsTheProof(t *testing.T) {
 		if !bytes.Equal(o.Fill(values), prove(t, store, keys...)) {
 			t.Error("it is another proof")
 		}
-		if _, err := Verify(root, encoded); err == nil && len(values) > 0 {
+		if _, err := merkle.Verify(root, encoded); err == nil && len(values) > 0 {
 			t.Error("an outline passed for a proof")
 		}
 	})
@@ -45,11 +47,11 @@ func TestAnyChangedByteOfAnOutlineFails(t *testing.T) {
 		for change := 1; change < 256; change++ {
 			changed := bytes.Clone(encoded)
 			changed[i] ^= byte(change)
-			if _, err := VerifyOutline(root, changed); err == nil {
+			if _, err := merkle.VerifyOutline(root, changed); err == nil {
 				t.Fatalf("accepted with byte %d xor %#x", i, change)
 			}
 		}
-		if _, err := VerifyOutline(root, encoded[:i]); err == nil {
+		if _, err := merkle.VerifyOutline(root, encoded[:i]); err == nil {
 			t.Fatalf("accepted when cut to %d bytes", i)
 		}
 	}

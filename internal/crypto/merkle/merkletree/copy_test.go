@@ -1,4 +1,4 @@
-package merkle
+package merkletree
 
 import (
 	"bytes"
@@ -6,11 +6,14 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/trie"
 )
 
 // A transfer is what an honest source sends of a map.
 type transfer struct {
-	root    Hash
+	root    merkle.Hash
 	store   *Memory
 	nodes   [][]byte
 	records []Write
@@ -89,11 +92,11 @@ func TestALyingSourceCompletesNoCopyAndStoresNoFalseRecord(t *testing.T) {
 			refused("a changed node", func(x *transfer) { x.nodes[i] = bytes.Clone(node); x.nodes[i][j] ^= 1 })
 		}
 		// A proof may give a leaf by its hash alone, and the parent's hash is then the same.
-		d := decoder{rest: node}
-		if left := d.subtree(d.kind()); i > 0 && left.kind == leaf {
+		d := trie.Decoder{Rest: node}
+		if left := d.Subtree(d.Kind()); i > 0 && left.Kind == trie.Leaf {
 			refused("a leaf that is hidden with its record", func(x *transfer) {
-				x.nodes[i] = append(subtree{kind: inner, digest: left.hash()}.append(nil), d.rest...)
-				x.records = slices.DeleteFunc(x.records, func(r Write) bool { return byPath([]Write{r})[0].path == left.path })
+				x.nodes[i] = append(trie.Subtree{Kind: trie.Inner, Digest: left.Hash()}.Append(nil), d.Rest...)
+				x.records = slices.DeleteFunc(x.records, func(r Write) bool { return byPath([]Write{r})[0].path == left.Path })
 			})
 		}
 	}

@@ -1,22 +1,24 @@
-package merkle
+package merkletree
 
 import (
 	"bytes"
 	"maps"
 	"strings"
 	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 )
 
 // Recorder is a Reader that remembers which keys were read, so that a server can
 // run a query and then prove exactly what it read. It is for one goroutine.
 type Recorder struct {
-	from Reader
+	from merkle.Reader
 	seen map[string]bool
 	keys [][]byte
 }
 
 // NewRecorder returns a Recorder that reads from another Reader, usually a [Tree].
-func NewRecorder(from Reader) *Recorder { return &Recorder{from: from, seen: map[string]bool{}} }
+func NewRecorder(from merkle.Reader) *Recorder { return &Recorder{from: from, seen: map[string]bool{}} }
 
 // Get reads key and remembers it, whether or not it is present.
 func (r *Recorder) Get(key []byte) ([]byte, error) {

@@ -1,4 +1,4 @@
-package merkle
+package merkletree
 
 import (
 	"bytes"
@@ -6,6 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/trie"
 )
 
 // Nodes visits the stored form of the root, and then of each inner node: a parent before its children,
@@ -15,15 +18,15 @@ func (t *Tree) Nodes(visit func(node []byte) error) error {
 	if err != nil {
 		return err
 	}
-	if err := visit(root.append(nil)); err != nil {
+	if err := visit(root.Append(nil)); err != nil {
 		return err
 	}
-	return t.eachNode(root, position{}, func(children [2]subtree) error { return visit(encodeNode(children)) })
+	return t.eachNode(root, trie.Position{}, func(children [2]trie.Subtree) error { return visit(encodeNode(children)) })
 }
 
 // eachNode visits the children of each inner node under s, parents first.
-func (t *Tree) eachNode(s subtree, at position, visit func(children [2]subtree) error) error {
-	if s.kind != inner {
+func (t *Tree) eachNode(s trie.Subtree, at trie.Position, visit func(children [2]trie.Subtree) error) error {
+	if s.Kind != trie.Inner {
 		return nil
 	}
 	children, err := t.children(s, at)
@@ -34,7 +37,7 @@ func (t *Tree) eachNode(s subtree, at position, visit func(children [2]subtree) 
 		return err
 	}
 	for side, child := range children {
-		if err := t.eachNode(child, at.child(side), visit); err != nil {
+		if err := t.eachNode(child, at.Child(side), visit); err != nil {
 			return err
 		}
 	}
@@ -52,25 +55,25 @@ var (
 // match a leaf. Both ends therefore read and write their stores in order, where a proof for each record would
 // make them jump about. After an error a Copy is of no further use.
 type Copy struct {
-	root     Hash
+	root     merkle.Hash
 	hasRoot  bool
 	expected []placed // the inner nodes that parents have named and that have not come; the next is last
 
 	// A copy remembers 8 bytes of each leaf. They are hashed with a secret, so a source cannot
 	// search for a record that passes for one: each guess that fails ends the copy.
-	secret  Hash
+	secret  merkle.Hash
 	leaves  [][8]byte // sorted once the records begin
 	records int
 	lastKey []byte
 }
 
 type placed struct {
-	subtree
-	at position
+	trie.Subtree
+	at trie.Position
 }
 
 // NewCopy begins a copy of the map that has this root, into an empty store.
-func NewCopy(root Hash) *Copy {
+func NewCopy(root merkle.Hash) *Copy {
 	c := &Copy{root: root}
 	rand.Read(c.secret[:])
 	return c
@@ -78,15 +81,15 @@ func NewCopy(root Hash) *Copy {
 
 // AddNode checks the next node from [Tree.Nodes], and returns the write that stores it.
 func (c *Copy) AddNode(node []byte) (Write, error) {
-	d := decoder{rest: node}
+	d := trie.Decoder{Rest: node}
 	if !c.hasRoot {
-		root := d.subtree(d.kind())
-		if !d.done() || root.hash() != c.root {
+		root := d.Subtree(d.Kind())
+		if !d.Done() || root.Hash() != c.root {
 			return Write{}, errFalseNode
 		}
 		c.hasRoot = true
-		c.expect(root, position{})
-		if root.kind == empty {
+		c.expect(root, trie.Position{})
+		if root.Kind == trie.Empty {
 			node = nil
 		}
 		return Write{[]byte(NodePrefix), node}, nil
@@ -96,26 +99,26 @@ func (c *Copy) AddNode(node []byte) (Write, error) {
 	}
 	next := c.expected[len(c.expected)-1]
 	c.expected = c.expected[:len(c.expected)-1]
-	children := [2]subtree{d.subtree(d.kind()), d.subtree(d.kind())}
-	if !d.done() || join(children) != next.subtree {
+	children := [2]trie.Subtree{d.Subtree(d.Kind()), d.Subtree(d.Kind())}
+	if !d.Done() || trie.Join(children) != next.Subtree {
 		return Write{}, errFalseNode
 	}
-	c.expect(children[1], next.at.child(1))
-	c.expect(children[0], next.at.child(0))
-	return Write{next.at.storeKey(), node}, nil
+	c.expect(children[1], next.at.Child(1))
+	c.expect(children[0], next.at.Child(0))
+	return Write{storeKey(next.at), node}, nil
 }
 
-func (c *Copy) expect(s subtree, at position) {
-	switch s.kind {
-	case inner:
+func (c *Copy) expect(s trie.Subtree, at trie.Position) {
+	switch s.Kind {
+	case trie.Inner:
 		c.expected = append(c.expected, placed{s, at})
-	case leaf:
+	case trie.Leaf:
 		c.leaves = append(c.leaves, c.fingerprint(s))
 	}
 }
 
-func (c *Copy) fingerprint(s subtree) [8]byte {
-	hash := hashPair(leaf, c.secret, s.hash())
+func (c *Copy) fingerprint(s trie.Subtree) [8]byte {
+	hash := trie.HashPair(trie.Leaf, c.secret, s.Hash())
 	return [8]byte(hash[:8])
 }
 
@@ -129,7 +132,7 @@ func (c *Copy) AddRecord(key, value []byte) (Write, error) {
 	if c.records == 0 {
 		slices.SortFunc(c.leaves, compareFingerprints)
 	}
-	if _, found := slices.BinarySearchFunc(c.leaves, c.fingerprint(newLeaf(sha256.Sum256(key), value)), compareFingerprints); !found {
+	if _, found := slices.BinarySearchFunc(c.leaves, c.fingerprint(trie.NewLeaf(sha256.Sum256(key), value)), compareFingerprints); !found {
 		return Write{}, errFalseRecord
 	}
 	c.records++

@@ -1,4 +1,4 @@
-package merkle
+package merkletree
 
 import (
 	"bytes"
@@ -10,10 +10,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 )
 
 // naiveRoot follows docs/reference/protocol.md, and shares no code with the tree.
-func naiveRoot(state map[string][]byte, depth int) Hash {
+func naiveRoot(state map[string][]byte, depth int) merkle.Hash {
 	var halves = [2]map[string][]byte{{}, {}}
 	for key, value := range state {
 		path, digest := sha256.Sum256([]byte(key)), sha256.Sum256(value)
@@ -23,13 +25,13 @@ func naiveRoot(state map[string][]byte, depth int) Hash {
 		halves[path[depth/8]<<(depth%8)>>7][key] = value
 	}
 	if len(state) == 0 {
-		return Hash{}
+		return merkle.Hash{}
 	}
 	left, right := naiveRoot(halves[0], depth+1), naiveRoot(halves[1], depth+1)
 	return sha256.Sum256(slices.Concat([]byte{2}, left[:], right[:]))
 }
 
-func apply(t rapid.TB, store *Memory, writes []Write) Hash {
+func apply(t rapid.TB, store *Memory, writes []Write) merkle.Hash {
 	t.Helper()
 	root, storeWrites, err := New(store).Update(writes)
 	if err != nil {
@@ -49,7 +51,7 @@ func apply(t rapid.TB, store *Memory, writes []Write) Hash {
 func key(i int) []byte { return fmt.Appendf(nil, "key %d", i) }
 
 // filled returns a store in which keys 0 to n-1 hold their own names.
-func filled(t rapid.TB, n int) (*Memory, Hash) {
+func filled(t rapid.TB, n int) (*Memory, merkle.Hash) {
 	var writes []Write
 	for i := range n {
 		writes = append(writes, Write{key(i), key(i)})
@@ -83,7 +85,7 @@ func TestAgainstNaiveTwin(t *testing.T) {
 			}
 
 			asked := rapid.SliceOf(keys).Draw(t, "asked")
-			partial, err := Verify(root, prove(t, store, asked...))
+			partial, err := merkle.Verify(root, prove(t, store, asked...))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -94,7 +96,7 @@ func TestAgainstNaiveTwin(t *testing.T) {
 				}
 				got, err := partial.Get(key(i))
 				wasAsked := slices.ContainsFunc(asked, func(k []byte) bool { return bytes.Equal(k, key(i)) })
-				if !(err == nil && same(got, want) || errors.Is(err, ErrNotProved) && !wasAsked) {
+				if !(err == nil && same(got, want) || errors.Is(err, merkle.ErrNotProved) && !wasAsked) {
 					t.Fatalf("proof has %q (%v) for key %d, want %q", got, err, i, want)
 				}
 			}
@@ -155,7 +157,7 @@ func Example() {
 	proof, _ := tree.Prove(query.Keys())
 
 	// The client needs only the root.
-	state, _ := Verify(root, proof)
+	state, _ := merkle.Verify(root, proof)
 	for _, key := range []string{"quota/red", "quota/green", "quota/blue"} {
 		value, err := state.Get([]byte(key))
 		fmt.Printf("%q %v\n", value, err)

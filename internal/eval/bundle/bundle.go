@@ -1,8 +1,5 @@
 // Package bundle is the form in which a model gets a patient who is more than one row or one image: as named inputs, whose sides may
-// differ from one patient to the next.
-//
-// [InputsOf] says what those are. Package records writes a set's patients into one file, with [AppendTensor] and a [Writer].
-// A sandbox then takes one patient at a time from that, with a [Reader]. The file never holds a label or a mask.
+// differ from one patient to the next. [InputsOf] says what those are, and [MasksOf] which masks the model must draw on them.
 package bundle
 
 import (
@@ -88,17 +85,4 @@ func (in Input) Sides() string {
 		}
 	}
 	return "[" + strings.Join(sides, ", ") + "]"
-}
-
-// A Tensor is one patient's array for one input, with its last side varying fastest.
-type Tensor struct {
-	Shape  []int
-	Floats []float32
-	Ints   []int64 // in their place, for an input of integers
-}
-
-// A Patient has a tensor for each input. The zero value is ready for [Reader.Read], which uses its memory again.
-type Patient struct {
-	Tensors []Tensor
-	chunk   []byte
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
-	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -153,7 +152,7 @@ func forOnePatient(least, most []int) string {
 func maskAsked(spec *wire.ChallengeSpec, t *wire.Target) Entry {
 	m := t.Mask
 	e := Entry{Name: t.Label, Values: fmt.Sprintf("a mask of the last %d sides of %s, with the labels %v", m.Axes, m.Input, m.Labels)}
-	e.Description = fmt.Sprintf("A model must %s.", segment.TargetsIn([]*wire.Target{t}, bundle.InputsOf(spec))[0].Wanted())
+	e.Description = fmt.Sprintf("A model must %s.", bundle.MasksIn([]*wire.Target{t}, bundle.InputsOf(spec))[0].Wanted())
 	for i, region := range m.Regions {
 		e.Description += fmt.Sprintf(" The region %q has the labels %v", region.Name, region.Labels)
 		if len(m.Tolerances) > 0 {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
 
 // addOutputs sorts the declared outputs into masks, a label and scores. It goes by
@@ -25,7 +25,7 @@ func (g *graph) addOutputs(declared []*onnx.Value, task Task) (outputs Outputs) 
 }
 
 // addMasks takes the outputs of three axes or more as the masks, in order, and returns the others.
-func (g *graph) addMasks(declared []*onnx.Value, targets []segment.Target) (masks []Mask, rest []*onnx.Value, err error) {
+func (g *graph) addMasks(declared []*onnx.Value, targets []bundle.Mask) (masks []Mask, rest []*onnx.Value, err error) {
 	var drawn []string
 	for _, output := range declared {
 		if len(targets) > 0 && len(g.values[output.Name].shape) >= 3 {

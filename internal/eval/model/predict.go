@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
 
 // Outputs describes the outputs of [Model.Runnable]. There is at least one.
@@ -25,7 +25,7 @@ type Outputs struct {
 
 // A Mask is an output that outlines part of a patient's image.
 type Mask struct {
-	Target segment.Target
+	Target bundle.Mask
 	Output string
 	Type   onnx.DataType // FLOAT or INT32
 	Shape  []int64       // for a patient with the greatest sides

@@ -98,14 +98,14 @@ func (p *patient) readInput(folder fs.FS, cell string, in bundle.Input) (shape [
 }
 
 // readMask takes a picture's grey levels for its labels, or else its one bit. For takesPalettes, see [Schema.OnLedger].
-func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []int, spacing []float64, takesPalettes bool) error {
+func (p *patient) readMask(folder fs.FS, cell string, t bundle.Mask, sides []int, spacing []float64, takesPalettes bool) error {
 	start, known, check := len(p.truths), false, refusePalette
 	if takesPalettes {
 		check = nil
 	}
 	_, err := p.readFiles(folder, filesIn(cell), bundle.Input{Least: sides, Most: sides}, check)
 	if err == nil {
-		p.truths, known = t.AppendTruth(p.truths, sides, spacing, p.values)
+		p.truths, known = segment.AppendTruth(t, p.truths, sides, spacing, p.values)
 	} else if !errors.Is(err, errColour) && !errors.Is(err, errClear) {
 		return err
 	}
@@ -113,7 +113,7 @@ func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []
 		return nil
 	}
 	if indices := indicesIn(folder, filesIn(cell), sides); indices != nil {
-		p.truths, known = t.AppendTruth(p.truths[:start], sides, spacing, indices)
+		p.truths, known = segment.AppendTruth(t, p.truths[:start], sides, spacing, indices)
 	}
 	if !known {
 		return cmp.Or(err, fmt.Errorf("a voxel has none of the labels %v", t.Labels))

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -92,9 +93,9 @@ func (b *builder) storeBundles(folder fs.FS, rows int) (err error) {
 			stored.summary.Schema.Features = append(stored.summary.Schema.Features, figure+" of "+in.Name)
 		}
 	}
-	var masks []segment.Target
+	var masks []bundle.Mask
 	if b.labelled {
-		masks = segment.TargetsIn(schema.Targets, schema.Inputs)
+		masks = bundle.MasksIn(schema.Targets, schema.Inputs)
 	}
 	b.set.Stored = stored
 	stored.File, err = durable.Scratch(schema.Scratch)
@@ -104,7 +105,7 @@ func (b *builder) storeBundles(folder fs.FS, rows int) (err error) {
 	if err != nil {
 		return explainFull(err)
 	}
-	inputs, truths := bundle.NewWriter(stored.File, rows), bundle.NewWriter(stored.Masks, rows)
+	inputs, truths := bundlefile.NewWriter(stored.File, rows), bundlefile.NewWriter(stored.Masks, rows)
 	patients := make([]patient, min(max(valuesAtOnce/most, 1), 2*decodersAtOnce))
 	for from := 0; from < rows; from += len(patients) {
 		var decoders errgroup.Group
@@ -129,7 +130,7 @@ func (b *builder) storeBundles(folder fs.FS, rows int) (err error) {
 }
 
 // decodePatient changes only the patient. Its error is the machine's trouble.
-func (b *builder) decodePatient(p *patient, folder fs.FS, record int, masks []segment.Target) error {
+func (b *builder) decodePatient(p *patient, folder fs.FS, record int, masks []bundle.Mask) error {
 	*p = patient{inputs: p.inputs[:0], truths: p.truths[:0], values: p.values, summary: slices.Clone(b.set.Row(record))}
 	var trouble error
 	isSound := func(column string, err error) bool {
@@ -143,9 +144,9 @@ func (b *builder) decodePatient(p *patient, folder fs.FS, record int, masks []se
 	shapes := make([][]int, len(b.set.Schema.Inputs))
 	for i, in := range b.set.Schema.Inputs {
 		if in.Name == bundle.RowName {
-			p.inputs = bundle.AppendTensor(p.inputs, in.Most, b.set.Row(record))
+			p.inputs = bundlefile.AppendTensor(p.inputs, in.Most, b.set.Row(record))
 		} else if shape, err := p.readInput(folder, b.cells.files[in.Name][record], in); isSound(in.Name, err) {
-			shapes[i], p.inputs, p.summary = shape, bundle.AppendTensor(p.inputs, shape, p.values), appendSummary(p.summary, p.values)
+			shapes[i], p.inputs, p.summary = shape, bundlefile.AppendTensor(p.inputs, shape, p.values), appendSummary(p.summary, p.values)
 		}
 	}
 	for _, t := range masks {
@@ -163,7 +164,7 @@ func (b *builder) decodePatient(p *patient, folder fs.FS, record int, masks []se
 }
 
 // storePatient returns an error if reading must stop.
-func (b *builder) storePatient(p *patient, inputs, truths *bundle.Writer) error {
+func (b *builder) storePatient(p *patient, inputs, truths *bundlefile.Writer) error {
 	stored, size := b.set.Stored, len(p.inputs)+len(p.truths)
 	if err := b.take(max(size, p.read)); err != nil {
 		return err

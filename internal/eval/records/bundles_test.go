@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -61,8 +62,8 @@ func zipOf(prefix string, files map[string][]byte) []byte {
 func TestAModelGetsEachPatientsOwnSidesAndAJudgeTheMasks(t *testing.T) {
 	schema := bundleSchema(t)
 	set := mustLoad(t, folderOf(t, bundleTable, bundleFiles(nil)), schema)
-	var first, second bundle.Patient
-	if r := (bundle.Reader{File: set.Stored.File, Inputs: schema.Inputs}); r.Read(0, &first) != nil || r.Read(1, &second) != nil {
+	var first, second bundlefile.Patient
+	if r := (bundlefile.Reader{File: set.Stored.File, Inputs: schema.Inputs}); r.Read(0, &first) != nil || r.Read(1, &second) != nil {
 		t.Fatal("a patient cannot be read")
 	}
 	views, stay, gap := first.Tensors[0], first.Tensors[1].Floats, second.Tensors[1]
@@ -76,7 +77,7 @@ func TestAModelGetsEachPatientsOwnSidesAndAJudgeTheMasks(t *testing.T) {
 		t.Errorf("the note, the age or the kinds are wrong: %v, %v", first.Tensors[2:], set.Kinds())
 	}
 
-	target, judge := segment.TargetsIn(schema.Targets, schema.Inputs)[0], segment.NewJudge(schema.Targets, schema.Inputs, set.Stored.Masks, 2)
+	target, judge := bundle.MasksIn(schema.Targets, schema.Inputs)[0], segment.NewJudge(schema.Targets, schema.Inputs, set.Stored.Masks, 2)
 	drawn := make([]byte, target.Bytes())
 	segment.Pack(target, target.Most, []int64{1, high, wide}, dotAt(wide, 7), drawn) // one row further down
 	if judge.Score(0, [][]byte{drawn}) != nil || judge.Score(1, [][]byte{drawn}) != nil || !slices.Equal(judge.Integers(), []uint32{0, 5, 0, 20}) {
@@ -180,7 +181,7 @@ func FuzzBundles(f *testing.F) {
 		defer func(files ...*os.File) { files[0].Close(); files[1].Close() }(set.Stored.File, set.Stored.Masks)
 		judge := segment.NewJudge(schema.Targets, schema.Inputs, set.Stored.Masks, set.Len())
 		for i := range set.Len() {
-			if (bundle.Reader{File: set.Stored.File, Inputs: schema.Inputs}).Read(i, new(bundle.Patient)) != nil || judge.Score(i, nil) != nil || len(set.Labels) != 2*set.Len() {
+			if (bundlefile.Reader{File: set.Stored.File, Inputs: schema.Inputs}).Read(i, new(bundlefile.Patient)) != nil || judge.Score(i, nil) != nil || len(set.Labels) != 2*set.Len() {
 				t.Fatalf("patient %d was loaded, and cannot be read", i)
 			}
 		}

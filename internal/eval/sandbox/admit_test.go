@@ -7,15 +7,15 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
 
 func maskOfStays() ([]byte, model.Task) {
 	b := newStayModel()
 	b.Output(b.op("Greater", b.series, b.Constant(onnx.NewTensor([]float32{1}))), onnx.DataType_BOOL)
-	return b.Model().Bytes(), model.Task{Inputs: stays, Masks: []segment.Target{{Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}}}
+	return b.Model().Bytes(), model.Task{Inputs: stays, Masks: []bundle.Mask{{Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}}}
 }
 
 func TestAChildAdmitsAModelAsItsParentWould(t *testing.T) {

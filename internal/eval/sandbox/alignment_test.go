@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
@@ -30,14 +31,14 @@ func TestAnEarlierPatientsLengthChangesNoLaterResult(t *testing.T) {
 	after := func(firstLength int) []model.Prediction {
 		file := must(os.Create(filepath.Join(t.TempDir(), "patients")))
 		defer file.Close()
-		w := bundle.NewWriter(file, patients)
-		must(0, w.Add(slices.Repeat(bundle.AppendTensor(nil, []int{firstLength}, make([]float32, firstLength)), inputs)))
+		w := bundlefile.NewWriter(file, patients)
+		must(0, w.Add(slices.Repeat(bundlefile.AppendTensor(nil, []int{firstLength}, make([]float32, firstLength)), inputs)))
 		for patient := 1; patient < patients; patient++ {
 			var series []float32
 			for i := range 6 {
 				series = append(series, float32(100*math.Sin(float64(6*patient+i))))
 			}
-			must(0, w.Add(slices.Repeat(bundle.AppendTensor(nil, []int{len(series)}, series), inputs)))
+			must(0, w.Add(slices.Repeat(bundlefile.AppendTensor(nil, []int{len(series)}, series), inputs)))
 		}
 		must(0, w.Finish())
 		features := must(OpenBundles(file, patients))

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
 
 const longestStay = 40
@@ -25,10 +25,10 @@ var stays = []bundle.Input{
 func staysOfEachLength(t *testing.T) *Features {
 	file := must(os.Create(filepath.Join(t.TempDir(), "patients")))
 	defer file.Close()
-	w, series := bundle.NewWriter(file, longestStay), []float32(nil)
+	w, series := bundlefile.NewWriter(file, longestStay), []float32(nil)
 	for i := range longestStay {
 		series = append(series, float32(i), float32(i))
-		must(0, w.Add(bundle.AppendTensor(bundle.AppendTensor(nil, []int{i + 1, 2}, series), []int{1}, []float32{float32(i)})))
+		must(0, w.Add(bundlefile.AppendTensor(bundlefile.AppendTensor(nil, []int{i + 1, 2}, series), []int{1}, []float32{float32(i)})))
 	}
 	must(0, w.Finish())
 	features := must(OpenBundles(file, longestStay))
@@ -69,9 +69,9 @@ func TestAModelIsToldEachPatientsOwnSidesAndIndicesAreClamped(t *testing.T) {
 }
 
 func TestEachPatientsMaskIsJudgedOnce(t *testing.T) {
-	b, target := newStayModel(), segment.Target{Name: "early", Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}
+	b, target := newStayModel(), bundle.Mask{Name: "early", Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}
 	b.Output(b.op("Less", b.series, b.Constant(onnx.NewTensor([]float32{9.5}))), onnx.DataType_BOOL)
-	m := must(model.Admit(b.Model().Bytes(), model.Task{Inputs: stays, Masks: []segment.Target{target}, MaxCost: 1e6}))
+	m := must(model.Admit(b.Model().Bytes(), model.Task{Inputs: stays, Masks: []bundle.Mask{target}, MaxCost: 1e6}))
 	var mu sync.Mutex
 	judged := map[int][]byte{}
 	must(testPool(t, Options{}, Probe()).RunJudged(t.Context(), m, staysOfEachLength(t), 3, func(patient int, masks [][]byte) error {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -154,7 +155,7 @@ func inFile(fd, width, valueBytes int) source {
 
 func inBundles(fd int, inputs []bundle.Input) source {
 	return func(space *workspace, patient, _ int) ([]float32, error) {
-		return nil, bundle.Reader{File: descriptor(fd), Inputs: inputs}.Read(patient, &space.patient)
+		return nil, bundlefile.Reader{File: descriptor(fd), Inputs: inputs}.Read(patient, &space.patient)
 	}
 }
 

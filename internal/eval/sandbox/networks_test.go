@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
@@ -58,7 +59,7 @@ func readExported(t *testing.T, path string) (n exported) {
 		n.Least, n.Most = task.Shape, task.Shape
 	}
 	if n.Draws {
-		task.Heads, task.Masks = nil, segment.TargetsIn(tumour, task.Inputs)
+		task.Heads, task.Masks = nil, bundle.MasksIn(tumour, task.Inputs)
 	}
 	n.admitted, err = model.Admit(n.file, task)
 	if err != nil {
@@ -68,10 +69,10 @@ func readExported(t *testing.T, path string) (n exported) {
 }
 
 // madeUpFor returns some seconds' worth of records, whose sides are drawn evenly.
-func madeUpFor(n exported) (records []bundle.Tensor) {
+func madeUpFor(n exported) (records []bundlefile.Tensor) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range min(max(6e9/n.admitted.Cost, 64), 6e8/uint64(bundle.Values(n.Most)), 4e10/n.admitted.Cost, 20_000) {
-		var record bundle.Tensor
+		var record bundlefile.Tensor
 		for axis, least := range n.Least {
 			record.Shape = append(record.Shape, least+random.IntN(n.Most[axis]-least+1))
 		}
@@ -83,9 +84,9 @@ func madeUpFor(n exported) (records []bundle.Tensor) {
 	return records
 }
 
-func (n exported) features(t *testing.T, records []bundle.Tensor) *Features {
+func (n exported) features(t *testing.T, records []bundlefile.Tensor) *Features {
 	if n.admitted.Bundle != nil {
-		return bundlesOf(t, len(records), func(i int) []byte { return bundle.AppendTensor(nil, records[i].Shape, records[i].Floats) })
+		return bundlesOf(t, len(records), func(i int) []byte { return bundlefile.AppendTensor(nil, records[i].Shape, records[i].Floats) })
 	}
 	var values []float32
 	for _, record := range records {
@@ -104,7 +105,7 @@ func (n exported) judge(t *testing.T, patients int) *segment.Judge {
 	for i := range labels {
 		labels[i] = float32(random.IntN(4))
 	}
-	truth, _ := target.AppendTruth(nil, target.Most, []float64{1, 0.9, 1.3}, labels)
+	truth, _ := segment.AppendTruth(target, nil, target.Most, []float64{1, 0.9, 1.3}, labels)
 	return segment.NewJudge(tumour, n.admitted.Bundle, patientsFile(t, patients, func(int) []byte { return truth }), patients)
 }
 
@@ -172,7 +173,7 @@ func padded(t *testing.T, pool *Pool, m *model.Model, features *Features, judge 
 }
 
 // inTheRuntime loads the file with a hospital's options, and runs it on each record. It skips one that the runtime refuses.
-func (n exported) inTheRuntime(t *testing.T, records []bundle.Tensor, check func(record int, shape []int64, scores []float32)) time.Duration {
+func (n exported) inTheRuntime(t *testing.T, records []bundlefile.Tensor, check func(record int, shape []int64, scores []float32)) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	options, began := must(ort.NewOptions()), cputime.Thread()
@@ -192,9 +193,9 @@ func (n exported) inTheRuntime(t *testing.T, records []bundle.Tensor, check func
 	}
 	out, spent := make([]float32, elements(shape)), cputime.Thread()-began
 	for i, record := range records {
-		given := []bundle.Tensor{record}
+		given := []bundlefile.Tensor{record}
 		if in := (bundle.Input{Least: n.Least, Most: n.Most}); len(names) > 1 {
-			given = []bundle.Tensor{{Shape: n.Most, Floats: bundle.Pad(nil, in, record.Shape, record.Floats)}, {Shape: in.ValidShape(), Floats: in.Valid(nil, record.Shape)}}
+			given = []bundlefile.Tensor{{Shape: n.Most, Floats: bundle.Pad(nil, in, record.Shape, record.Floats)}, {Shape: in.ValidShape(), Floats: in.Valid(nil, record.Shape)}}
 		}
 		began = cputime.Thread()
 		var inputs, outputs tensors

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
@@ -19,7 +20,7 @@ const soughtStay = 17
 func patientsFile(t *testing.T, patients int, each func(int) []byte) *os.File {
 	file := must(os.Create(filepath.Join(t.TempDir(), "patients")))
 	t.Cleanup(func() { file.Close() })
-	w := bundle.NewWriter(file, patients)
+	w := bundlefile.NewWriter(file, patients)
 	for i := range patients {
 		must(0, w.Add(each(i)))
 	}
@@ -36,7 +37,7 @@ func bundlesOf(t *testing.T, patients int, each func(int) []byte) *Features {
 // staysOf has one patient for each of these lengths.
 func staysOf(t *testing.T, lengths ...int) *Features {
 	return bundlesOf(t, len(lengths), func(i int) []byte {
-		return bundle.AppendTensor(bundle.AppendTensor(nil, []int{lengths[i], 2}, make([]float32, 2*lengths[i])), []int{1}, []float32{0})
+		return bundlefile.AppendTensor(bundlefile.AppendTensor(nil, []int{lengths[i], 2}, make([]float32, 2*lengths[i])), []int{1}, []float32{0})
 	})
 }
 
@@ -158,7 +159,7 @@ func TestEveryPatientComesAtTheGreatestSidesWithItsValidity(t *testing.T) {
 				}
 			}
 			want = slices.Concat(want, []float32{1, 2, 3, 4}, padded, valid)
-			return bundle.AppendTensor(nil, sides, own)
+			return bundlefile.AppendTensor(nil, sides, own)
 		}), 2)))
 		if !slices.EqualFunc(got, want, func(p model.Prediction, value float32) bool { return !p.Failed && p.Risk == float64(value) }) {
 			t.Errorf("%+v, with a validity of %v: the model saw %+v, and should see %v", in, elem, got, want)

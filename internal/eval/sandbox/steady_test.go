@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
@@ -25,9 +26,9 @@ func TestAUNetsRewrittenStepsAreSteadyAndGiveTheSameBits(t *testing.T) {
 		if n.admitted.Uneven {
 			t.Errorf("%d of its %d ns are uneven", n.admitted.UnevenCost, n.admitted.Cost)
 		}
-		var records []bundle.Tensor
+		var records []bundlefile.Tensor
 		for _, odd := range []float64{0, 1e20, math.NaN(), math.Inf(1), 1e38} {
-			records = append(records, bundle.Tensor{Shape: shape, Floats: append(normals(bundle.Values(shape)-1), float32(odd))})
+			records = append(records, bundlefile.Tensor{Shape: shape, Floats: append(normals(bundle.Values(shape)-1), float32(odd))})
 		}
 		got := must(listed(pool.Run(t.Context(), n.admitted, n.features(t, records), 1)))
 		n.inTheRuntime(t, records[:2], func(i int, _ []int64, want []float32) {
@@ -53,9 +54,9 @@ func TestAttentionsWhereOnNaNIsSteadyAndGivesTheSameBits(t *testing.T) {
 	if n.admitted.Uneven {
 		t.Errorf("%d of its %d ns are uneven", n.admitted.UnevenCost, n.admitted.Cost)
 	}
-	var records []bundle.Tensor
+	var records []bundlefile.Tensor
 	for _, odd := range []float64{0, -1e30, math.NaN(), math.Inf(1), math.Inf(-1)} {
-		records = append(records, bundle.Tensor{Shape: shape, Floats: append(normals(bundle.Values(shape)-40), slices.Repeat([]float32{float32(odd)}, 40)...)})
+		records = append(records, bundlefile.Tensor{Shape: shape, Floats: append(normals(bundle.Values(shape)-40), slices.Repeat([]float32{float32(odd)}, 40)...)})
 	}
 	got := must(listed(testPool(t, Options{}, Probe()).Run(t.Context(), n.admitted, n.features(t, records), 1)))
 	n.inTheRuntime(t, records, func(i int, _ []int64, want []float32) {

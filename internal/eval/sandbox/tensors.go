@@ -5,7 +5,7 @@ import (
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
 
-	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -40,7 +40,7 @@ func (t *tensors) destroy() {
 
 // A conversion is room for an input in the shape and the type that the model takes.
 type conversion struct {
-	padded  bundle.Tensor
+	padded  bundlefile.Tensor
 	flags   []bool
 	singles []float32
 	doubles []float64

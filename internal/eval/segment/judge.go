@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -25,7 +26,7 @@ const (
 // A Judge scores one model's masks on one set of patients. A patient whom it is never shown gets the worst of every score.
 // It can score different patients at once.
 type Judge struct {
-	targets []Target
+	targets []bundle.Mask
 	terms   []*wire.Target // of the same masks
 	truths  io.ReaderAt
 	worst   []uint32 // one patient's integers
@@ -44,7 +45,7 @@ type workspace struct {
 
 // NewJudge takes a challenge's targets and inputs, and the file that has so many patients' truths. It returns nil if no target is a mask.
 func NewJudge(targets []*wire.Target, inputs []bundle.Input, truths io.ReaderAt, patients int) *Judge {
-	j := &Judge{targets: TargetsIn(targets, inputs), truths: truths}
+	j := &Judge{targets: bundle.MasksIn(targets, inputs), truths: truths}
 	if j.targets == nil {
 		return nil
 	}
@@ -106,7 +107,7 @@ func (j *Judge) Bytes() (bytes int) {
 func (j *Judge) Score(patient int, masks [][]byte) error {
 	w := j.workspaces.Get().(*workspace)
 	defer j.workspaces.Put(w)
-	truths, err := bundle.Section(j.truths, patient)
+	truths, err := bundlefile.Section(j.truths, patient)
 	if err != nil {
 		return err
 	}

@@ -22,25 +22,25 @@ type Value interface {
 	~float32 | ~float64 | ~uint8 | ~int8 | ~uint16 | ~int16 | ~uint32 | ~int32 | ~uint64 | ~int64
 }
 
-// Pack writes a model's output as the mask of a patient with these sides, into so many bytes as [Target.Bytes] gives. It returns false if the model has
+// Pack writes a model's output as the mask of a patient with these sides, into so many bytes as [bundle.Target.Bytes] gives. It returns false if the model has
 // failed on the patient: the shape is wrong, a score is NaN, or a label is not the challenge's. Of equal scores, the first wins.
 // The output has the greatest sides, and whatever it holds on the padding is ignored.
 // It goes through every voxel either way, with no branch on a value.
-func Pack[T Value](t Target, sides []int, shape []int64, values []T, into []byte) bool {
+func Pack[T Value](t bundle.Mask, sides []int, shape []int64, values []T, into []byte) bool {
 	isFloat := T(1)/2 != 0
-	form, voxels := t.formOf(isFloat, shape), bundle.Values(t.Most)
-	if form == unusable || len(into) != t.Bytes() {
+	form, voxels := t.FormOf(isFloat, shape), bundle.Values(t.Most)
+	if form == bundle.Unusable || len(into) != t.Bytes() {
 		return false
 	}
 	if channels := shape[len(shape)-len(sides)-1]; len(values) != int(channels)*voxels {
 		return false
 	}
-	regionsOf := t.regionsByLabel()
-	return t.pack(sides, into, func(first int, regions []uint64) {
+	regionsOf := regionsByLabel(t)
+	return pack(t, sides, into, func(first int, regions []uint64) {
 		switch form {
-		case labelMap:
+		case bundle.LabelMap:
 			fromLabels(regions, regionsOf, values[first:])
-		case flagByRegion:
+		case bundle.FlagByRegion:
 			clear(regions)
 			for region := range t.Regions {
 				for i, flag := range values[region*voxels+first:][:len(regions)] {
@@ -62,14 +62,6 @@ func Pack[T Value](t Target, sides []int, shape []int64, values []T, into []byte
 	})
 }
 
-// PackingCost returns the nanoseconds that it takes to [Pack] an output of so many values, and to send the result.
-func (t Target) PackingCost(values int64) int64 {
-	const perValue, perWord = 3, 30
-	const perRegionsVoxel, perRegionsWord = 2, 10
-	voxels, words := int64(bundle.Values(t.Most)), int64(gridOf(t.Most).words())
-	return perValue*values + perWord*words + int64(len(t.Regions))*(perRegionsVoxel*voxels+perRegionsWord*words)
-}
-
 func fromLabels[T Value](regions []uint64, regionsOf *[noLabel + 1]uint64, labels []T) {
 	for i, label := range labels[:len(regions)] {
 		whole := min(uint64(int64(label)), noLabel)
@@ -78,7 +70,7 @@ func fromLabels[T Value](regions []uint64, regionsOf *[noLabel + 1]uint64, label
 }
 
 // regionsByLabel returns a bit for each region that a label is in.
-func (t Target) regionsByLabel() *[noLabel + 1]uint64 {
+func regionsByLabel(t bundle.Mask) *[noLabel + 1]uint64 {
 	regionsOf := new([noLabel + 1]uint64)
 	for label := range regionsOf {
 		regionsOf[label] = unknown
@@ -95,7 +87,7 @@ func (t Target) regionsByLabel() *[noLabel + 1]uint64 {
 }
 
 // pack has read give the regions of up to a word's worth of voxels at a time, from the first of them. It reports whether all within the sides were known.
-func (t Target) pack(sides []int, into []byte, read func(first int, regions []uint64)) bool {
+func pack(t bundle.Mask, sides []int, into []byte, read func(first int, regions []uint64)) bool {
 	var (
 		g      = gridOf(t.Most)
 		last   = len(sides) - 1

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -40,15 +41,15 @@ func judgeOf(t testing.TB, terms []*wire.Target, sides, most []int, spacing []fl
 	for i, label := range truth {
 		labels[i] = float32(label)
 	}
-	stored, known := j.targets[0].AppendTruth(nil, sides, spacing, labels)
-	w := bundle.NewWriter(file, 2)
+	stored, known := AppendTruth(j.targets[0], nil, sides, spacing, labels)
+	w := bundlefile.NewWriter(file, 2)
 	if !known || w.Add(stored) != nil || w.Add(stored) != nil || w.Finish() != nil {
 		t.Fatal("the truth was not stored")
 	}
 	return j
 }
 
-func packed[T Value](target Target, channels int, values []T) []byte {
+func packed[T Value](target bundle.Mask, channels int, values []T) []byte {
 	shape, into := []int64{1, int64(channels)}, make([]byte, target.Bytes())
 	for _, side := range target.Most {
 		shape = append(shape, int64(side))
@@ -126,7 +127,7 @@ func TestScoresAreMONAIsToTheStep(t *testing.T) {
 
 func TestEveryFormOfOutputGivesTheSameMask(t *testing.T) {
 	random, sides := rand.New(rand.NewPCG(1, 2)), []int{2, 3, 70}
-	target, voxels := TargetsIn(tumour(3, nil), []bundle.Input{{Name: "scan", Most: sides}})[0], bundle.Values(sides)
+	target, voxels := bundle.MasksIn(tumour(3, nil), []bundle.Input{{Name: "scan", Most: sides}})[0], bundle.Values(sides)
 	labels, scores, flags := make([]int64, voxels), make([]float32, 4*voxels), make([]byte, 3*voxels)
 	for voxel := range voxels {
 		best := 0

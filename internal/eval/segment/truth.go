@@ -7,22 +7,23 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 )
 
 // A patient's truths are kept as in a file of package bundle, but in one of their own. For each mask, they have three spacings, of which an image's first is 1, and then its packed regions.
 
 // AppendTruth adds one mask to a patient's truths, from each voxel's label. The spacing is that between voxels along each side,
 // or nil if no distance is scored. It returns false if a voxel has none of the target's labels.
-func (t Target) AppendTruth(patient []byte, sides []int, spacing []float64, labels []float32) ([]byte, bool) {
+func AppendTruth(t bundle.Mask, patient []byte, sides []int, spacing []float64, labels []float32) ([]byte, bool) {
 	steps := [3]float64{1, 1, 1}
 	copy(steps[3-len(spacing):], spacing)
 	patient, _ = binary.Append(patient, order, steps) // it has a fixed size
 	if own := (bundle.Input{Least: sides, Most: t.Most}); own.Varies() {
 		labels = bundle.Pad(nil, own, sides, labels)
 	}
-	start, regionsOf := len(patient), t.regionsByLabel()
+	start, regionsOf := len(patient), regionsByLabel(t)
 	patient = slices.Grow(patient, t.Bytes())[:start+t.Bytes()]
-	return patient, t.pack(sides, patient[start:], func(first int, regions []uint64) { fromLabels(regions, regionsOf, labels[first:]) })
+	return patient, pack(t, sides, patient[start:], func(first int, regions []uint64) { fromLabels(regions, regionsOf, labels[first:]) })
 }
 
 // A truth is one mask as it is read back.
@@ -32,13 +33,13 @@ type truth struct {
 	packed  []byte
 }
 
-func (truth *truth) read(from io.Reader, t Target) error {
+func (truth *truth) read(from io.Reader, t bundle.Mask) error {
 	if err := binary.Read(from, order, &truth.spacing); err != nil {
-		return errors.Join(bundle.ErrDamaged, err)
+		return errors.Join(bundlefile.ErrDamaged, err)
 	}
 	truth.grid, truth.packed = gridOf(t.Most), sized(truth.packed, t.Bytes())
 	if _, err := io.ReadFull(from, truth.packed); err != nil {
-		return errors.Join(bundle.ErrDamaged, err)
+		return errors.Join(bundlefile.ErrDamaged, err)
 	}
 	return nil
 }

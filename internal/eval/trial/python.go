@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
@@ -131,9 +132,9 @@ func (p *python) predict(set *records.Set, judge func(patient int, masks [][]byt
 		}
 		return predictions, err
 	}
-	var patient bundle.Patient
+	var patient bundlefile.Patient
 	for i := range set.Len() {
-		if err := (bundle.Reader{File: set.Stored.File, Inputs: p.m.Bundle}).Read(i, &patient); err != nil {
+		if err := (bundlefile.Reader{File: set.Stored.File, Inputs: p.m.Bundle}).Read(i, &patient); err != nil {
 			return nil, err
 		}
 		ok, err := p.call(predictions[i*tables:][:tables], 1, p.inputsOf(patient))
@@ -156,7 +157,7 @@ func (p *python) predict(set *records.Set, judge func(patient int, masks [][]byt
 }
 
 // inputsOf returns a patient's values for each of the model's inputs in turn. Integers lose nothing: see [bundle.MaxInteger].
-func (p *python) inputsOf(patient bundle.Patient) (values []float32) {
+func (p *python) inputsOf(patient bundlefile.Patient) (values []float32) {
 	for _, in := range p.m.Inputs {
 		offered, t := p.m.Bundle[in.From], patient.Tensors[in.From]
 		own := t.Floats

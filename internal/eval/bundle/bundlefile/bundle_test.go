@@ -1,4 +1,4 @@
-package bundle
+package bundlefile
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 )
 
 func TestPatientsReadBackAsTheyWereWritten(t *testing.T) {
@@ -15,7 +17,7 @@ func TestPatientsReadBackAsTheyWereWritten(t *testing.T) {
 		long[i] = float32(i%60001 - 30000)
 	}
 	series := [][]float32{{0, 255}, {-32768, 32767}, {0, 65535}, {-1, 32768}, {0.5, nan, 1e30, -3e9}, {65536, 1}, long}
-	inputs := []Input{{Name: "series", Least: []int{1, 2}, Most: []int{len(long), 2}}, {Name: "tokens", Least: []int{2}, Most: []int{2}, Integers: true}}
+	inputs := []bundle.Input{{Name: "series", Least: []int{1, 2}, Most: []int{len(long), 2}}, {Name: "tokens", Least: []int{2}, Most: []int{2}, Integers: true}}
 	file, err := os.Create(filepath.Join(t.TempDir(), "patients"))
 	if err != nil {
 		t.Fatal(err)
@@ -23,7 +25,7 @@ func TestPatientsReadBackAsTheyWereWritten(t *testing.T) {
 	defer file.Close()
 	w := NewWriter(file, len(series))
 	for i, values := range series {
-		if err := w.Add(AppendTensor(AppendTensor(nil, []int{len(values) / 2, 2}, values), []int{2}, []float32{float32(i), MaxInteger})); err != nil {
+		if err := w.Add(AppendTensor(AppendTensor(nil, []int{len(values) / 2, 2}, values), []int{2}, []float32{float32(i), bundle.MaxInteger})); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -36,7 +38,7 @@ func TestPatientsReadBackAsTheyWereWritten(t *testing.T) {
 			t.Fatal(err)
 		}
 		same := slices.EqualFunc(p.Tensors[0].Floats, values, func(a, b float32) bool { return a == b || (a != a && b != b) })
-		if !same || !slices.Equal(p.Tensors[0].Shape, []int{len(values) / 2, 2}) || !slices.Equal(p.Tensors[1].Ints, []int64{int64(i), MaxInteger}) {
+		if !same || !slices.Equal(p.Tensors[0].Shape, []int{len(values) / 2, 2}) || !slices.Equal(p.Tensors[1].Ints, []int64{int64(i), bundle.MaxInteger}) {
 			t.Errorf("patient %d reads back otherwise", i)
 		}
 	}

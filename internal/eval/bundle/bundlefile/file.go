@@ -1,4 +1,8 @@
-package bundle
+// Package bundlefile keeps a set's patients on disk.
+//
+// Package records writes them into one file, with [AppendTensor] and a [Writer].
+// A sandbox then takes one patient at a time from that, with a [Reader]. The file never holds a label or a mask.
+package bundlefile
 
 import (
 	"bufio"

@@ -1,10 +1,12 @@
-package bundle
+package bundlefile
 
 import (
 	"errors"
 	"io"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 )
 
 // A stored tensor is a byte for its encoding, 4 bytes for each side, and then its values.
@@ -78,7 +80,7 @@ func AppendTensor(patient []byte, shape []int, values []float32) []byte {
 // A Reader takes patients from a file. It is safe for concurrent use.
 type Reader struct {
 	File   io.ReaderAt
-	Inputs []Input
+	Inputs []bundle.Input
 }
 
 // Read fills in one patient, who is counted from 0. An error is the machine's trouble.
@@ -96,17 +98,17 @@ func (r Reader) Read(patient int, into *Patient) error {
 	return nil
 }
 
-func (p *Patient) prepare(inputs []Input) {
+func (p *Patient) prepare(inputs []bundle.Input) {
 	if len(p.Tensors) != len(inputs) {
 		*p = Patient{make([]Tensor, len(inputs)), make([]byte, chunkBytes)}
 	}
 }
 
 // Blank writes zeros at the greatest sides, so that no patient who is read into p later takes more memory.
-func (p *Patient) Blank(inputs []Input) {
+func (p *Patient) Blank(inputs []bundle.Input) {
 	p.prepare(inputs)
 	for i, in := range inputs {
-		t, count := &p.Tensors[i], Values(in.Most)
+		t, count := &p.Tensors[i], bundle.Values(in.Most)
 		t.Shape = append(t.Shape[:0], in.Most...)
 		if in.Integers {
 			t.Ints = slices.Grow(t.Ints[:0], count)[:count]
@@ -118,7 +120,7 @@ func (p *Patient) Blank(inputs []Input) {
 	}
 }
 
-func (t *Tensor) read(from io.Reader, in Input, chunk []byte) (err error) {
+func (t *Tensor) read(from io.Reader, in bundle.Input, chunk []byte) (err error) {
 	header := chunk[:1+4*len(in.Most)]
 	if _, err := io.ReadFull(from, header); err != nil {
 		return err
@@ -132,9 +134,9 @@ func (t *Tensor) read(from io.Reader, in Input, chunk []byte) (err error) {
 	case encoding > asFloat32 || !in.Fits(t.Shape):
 		return errors.New("a tensor does not fit its input")
 	case in.Integers:
-		t.Ints, err = readValues(from, encoding, t.Ints, Values(t.Shape), chunk)
+		t.Ints, err = readValues(from, encoding, t.Ints, bundle.Values(t.Shape), chunk)
 	default:
-		t.Floats, err = readValues(from, encoding, t.Floats, Values(t.Shape), chunk)
+		t.Floats, err = readValues(from, encoding, t.Floats, bundle.Values(t.Shape), chunk)
 	}
 	return err
 }
@@ -166,4 +168,17 @@ func readValues[T float32 | int64](from io.Reader, encoding byte, values []T, co
 		}
 	}
 	return values, nil
+}
+
+// A Tensor is one patient's array for one input, with its last side varying fastest.
+type Tensor struct {
+	Shape  []int
+	Floats []float32
+	Ints   []int64 // in their place, for an input of integers
+}
+
+// A Patient has a tensor for each input. The zero value is ready for [Reader.Read], which uses its memory again.
+type Patient struct {
+	Tensors []Tensor
+	chunk   []byte
 }

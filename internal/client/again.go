@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -111,7 +112,7 @@ func areFinalBinsResized(spec *wire.ChallengeSpec, bins *wire.Bins) (resized boo
 		own := board.Binning[head]
 		edges := own.Edges
 		if !own.Unfitted && own.Len() != t.Columns {
-			edges, resized = own.Resized(t).Edges, true
+			edges, resized = binfit.Resized(own, t).Edges, true
 		}
 		if !slices.Equal(edges, final.Binning[head].Edges) {
 			return false

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -83,7 +84,7 @@ func ownFinalBins(edge float32) *wire.Bins {
 // scoresBins returns what a client makes of the bins that a score shows.
 func scoresBins(c *lt.Consortium) *wire.Bins {
 	spec := must(c.View().Challenge("sepsis")).Spec
-	return withFinalBins(must(form.LayoutWith(spec, withFinalBins(nil))).Binning[0].Resized(target.Tables(form.InPhase(spec, true).Targets)[0]))
+	return withFinalBins(binfit.Resized(must(form.LayoutWith(spec, withFinalBins(nil))).Binning[0], target.Tables(form.InPhase(spec, true).Targets)[0]))
 }
 
 func withFinalOfMoreBins() *lt.Consortium {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -307,7 +308,7 @@ func TestAModelWithItsScoresOwnBinsCountsOnce(t *testing.T) {
 	with := func(final *wire.Bins) *wire.Bins {
 		return &wire.Bins{Edges: []float32{0.5}, Risks: []float32{0.2, 0.8}, Final: final}
 	}
-	resized := must(form.LayoutWith(spec, with(nil))).Binning[0].Resized(target.Tables(form.InPhase(spec, true).Targets)[0])
+	resized := binfit.Resized(must(form.LayoutWith(spec, with(nil))).Binning[0], target.Tables(form.InPhase(spec, true).Targets)[0])
 	for i, test := range []struct {
 		final *wire.Bins
 		want  uint64

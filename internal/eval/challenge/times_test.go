@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -103,7 +104,7 @@ func TestHoweverTimesAreHeapedTheCIndexIsHarrellsOnTheGrid(t *testing.T) {
 			}
 			c := metrics.Counts{Table: target.Tables(spec.Targets)[0]}
 			c.Histogram = slices.Collect(slices.Chunk(make([]uint64, c.Rows*c.Columns), c.Columns))
-			c.Bins, err = binning.New(c.Target, binning.Fit(c.Table, false, risks))
+			c.Bins, err = binning.New(c.Target, binfit.Fit(c.Table, false, risks))
 			if err != nil {
 				t.Fatal(err)
 			}

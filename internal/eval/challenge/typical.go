@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -93,7 +94,7 @@ func typicalRisks(t target.Table, prevalence float64, records uint64) (histogram
 			risks = append(risks, float32(1/(1+math.Exp(-logOdds))))
 		}
 	}
-	bins, err := binning.New(t.Target, binning.Fit(t, true, risks))
+	bins, err := binning.New(t.Target, binfit.Fit(t, true, risks))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -126,7 +127,7 @@ func typicalValues(t target.Table, p Population) (histogram [][]int64, _ *binnin
 			predictions[i] = t.Grid[rowAt(normalBelow(known))]
 		}
 	}
-	bins, err := binning.New(t.Target, binning.Fit(t, true, predictions))
+	bins, err := binning.New(t.Target, binfit.Fit(t, true, predictions))
 	if err != nil {
 		return nil, nil, err
 	}

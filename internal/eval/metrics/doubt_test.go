@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,7 +54,7 @@ func expected(prevalence, skill, records float64) Counts {
 		risks[i] = float32(risk)
 	}
 	table := target.Tables([]*wire.Target{target.Numbered(2, 32)})[0]
-	c := Counts{Table: table, Bins: must(binning.New(table.Target, binning.Fit(table, true, risks))), Matrix: [][]uint64{{0, 0}, {0, 0}}}
+	c := Counts{Table: table, Bins: must(binning.New(table.Target, binfit.Fit(table, true, risks))), Matrix: [][]uint64{{0, 0}, {0, 0}}}
 	for label, share := range []float64{1 - prevalence, prevalence} {
 		below := func(risk float32) float64 {
 			mean := math.Log(prevalence/(1-prevalence)) + (float64(label)-0.5)*skill*skill

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -46,7 +46,7 @@ func figuresOfRisks(labels []int, risks []float32) map[string]float64 {
 // countRisks counts records in bins that are fitted to a sample.
 func countRisks(labels []int, risks, sample []float32, bins int, noisy bool) Counts {
 	table := target.Tables([]*wire.Target{target.Numbered(2, bins)})[0]
-	c := emptyCounts(table, binning.Fit(table, noisy, sample))
+	c := emptyCounts(table, binfit.Fit(table, noisy, sample))
 	for i, risk := range risks {
 		class := int(one(risk > 0.5))
 		c.Histogram[labels[i]][c.Bins.Of(risk, class)]++

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -43,7 +43,7 @@ func TestFittedBinsLeaveLittleToGainOnAGridOfVersion1(t *testing.T) {
 		for i := range predictions {
 			predictions[i] = float32(math.Sqrt(r2) * r.NormFloat64())
 		}
-		c, errors := emptyCounts(table, binning.Fit(table, true, predictions[:2000])), make([][24]float64, 240)
+		c, errors := emptyCounts(table, binfit.Fit(table, true, predictions[:2000])), make([][24]float64, 240)
 		c.Method.ShowsRoundedErrors = true
 		for _, p := range predictions {
 			truth := target.Predicted(number, p+float32(math.Sqrt(1-r2)*r.NormFloat64()))
@@ -89,7 +89,7 @@ func onGrid(rows int, r2, easy float64) (c Counts, mae, rmse float64) {
 	for i := range predictions {
 		predictions[i] = float32(math.Sqrt(r2) * r.NormFloat64())
 	}
-	c = emptyCounts(table, binning.Fit(table, false, predictions[:2000]))
+	c = emptyCounts(table, binfit.Fit(table, false, predictions[:2000]))
 	for _, p := range predictions {
 		truth, bin := p+float32(one(r.Float64() >= easy)*math.Sqrt(1-r2)*r.NormFloat64()), c.Bins.Of(p, 0)
 		row, _ := target.Nearest(number.Grid, truth)

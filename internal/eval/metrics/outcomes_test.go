@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/grid"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -91,7 +92,7 @@ func (o outcomeCase) chosen(steps, bins int) Counts {
 		t.Event, t.Grid, t.ClosedGrid = "event", grid.OfTimes(times, steps), true
 	}
 	table := target.Tables([]*wire.Target{t})[0]
-	return emptyCounts(table, binning.Fit(table, false, o.Predictions[:n]))
+	return emptyCounts(table, binfit.Fit(table, false, o.Predictions[:n]))
 }
 
 // withErrors returns a number's table as a challenge with exact counts has it.

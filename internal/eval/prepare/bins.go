@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -34,7 +35,7 @@ func mixed(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 }
 
 // Samples are what a model made of some records, in each table. That of a table without bins is empty.
-type Samples []binning.Sample
+type Samples []binfit.Sample
 
 // FitOn is [Model.Fit] on what the model makes of records like a sample's. An integer model is run here.
 // Any other needs predict, which returns what [Model.SamplesOf] takes.
@@ -70,15 +71,15 @@ func (m *Model) samplesOn(set *records.Set, predict func(*records.Set) ([]float3
 		case m.Ranks(head):
 			samples[head] = m.SampleOfScores(head, t, scores[head])
 		default:
-			samples[head] = binning.SampleOf(t, []float32{0, 1})
+			samples[head] = binfit.SampleOf(t, []float32{0, 1})
 		}
 	}
 	return samples, nil
 }
 
 // SampleOfScores returns the integer scores of a head that ranks, as its bins are fitted to them.
-func (m *Model) SampleOfScores(head int, t target.Table, scores []int64) binning.Sample {
-	sample := binning.Sample{Axis: m.Integer.Axis(head, t), Keys: scores}
+func (m *Model) SampleOfScores(head int, t target.Table, scores []int64) binfit.Sample {
+	sample := binfit.Sample{Axis: m.Integer.Axis(head, t), Keys: scores}
 	if t.Kind == target.Risk && m.Integer.Links[head].Curve == stepmodel.Held {
 		return sample.WithTiesRejoined()
 	}
@@ -100,7 +101,7 @@ func (m *Model) SamplesOf(predictions []float32) Samples {
 		for i := first; i < len(predictions); i += target.WithBins(tables) {
 			own = append(own, predictions[i])
 		}
-		axis := binning.Floats
+		axis := binfit.Floats
 		if m.Ranks(head) {
 			axis = m.Integer.Axis(head, t)
 		}
@@ -119,9 +120,9 @@ type Earlier struct {
 // Unless earlier is nil, it has each table of a score, and the cuts go where those show that they are needed.
 func (m *Model) Fit(samples Samples, earlier []Earlier) *wire.Bins {
 	return inEachPhase(m.Spec, func(_ bool, head int, t target.Table) *wire.Bins {
-		var table *binning.Earlier
+		var table *binfit.Earlier
 		if earlier != nil {
-			table = &binning.Earlier{Cuts: samples[head].CutsOf(earlier[head].Bins)}
+			table = &binfit.Earlier{Cuts: samples[head].CutsOf(earlier[head].Bins)}
 			for _, row := range earlier[head].Histogram {
 				table.Counts = append(table.Counts, make([]float64, len(row)))
 				for bin, count := range row {
@@ -156,7 +157,7 @@ func (m *Model) Complete(given *wire.Bins) (*wire.Bins, error) {
 		case own.Unfitted:
 			return m.withCuts(head, t, binning.Waived())
 		case own.Len() != t.Columns:
-			return m.withCuts(head, t, own.Resized(t))
+			return m.withCuts(head, t, binfit.Resized(own, t))
 		}
 		return m.withCuts(head, t, &wire.Bins{Edges: own.Edges, Risks: own.Risks, Cuts: own.Cuts})
 	}), nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -65,7 +66,7 @@ func (l Link) before(prediction float32) float64 {
 
 // Axis ties the scores of a head that is not in bins to its predictions in a table. Where the model's label decides
 // the class, the threshold's key is where the label changes, and the others stay on their side of it.
-func (m *Model) Axis(head int, t target.Table) binning.Axis {
+func (m *Model) Axis(head int, t target.Table) binfit.Axis {
 	l, reach, labelCut := m.Links[head], m.reach[head], float64(m.Integer.Heads[head].Cuts[0])
 	threshold := binning.Threshold(t.Target)
 	labelDecides := len(t.Classes) == 2 && t.Threshold == 0
@@ -88,5 +89,5 @@ func (m *Model) Axis(head int, t target.Table) binning.Axis {
 		// One that no record can reach need be no further out than this.
 		return int64(min(max(cut, float64(reach.Min-1), -intmodel.MaxValue), float64(reach.Max)))
 	}
-	return binning.Axis{Value: l.At, Key: key, Integer: true}
+	return binfit.Axis{Value: l.At, Key: key, Integer: true}
 }

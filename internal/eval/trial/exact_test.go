@@ -19,7 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -130,7 +130,7 @@ func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
 		for range labels {
 			own.risks = append(own.risks, rng.Float32())
 		}
-		bins := binning.Fit(target.Tables([]*wire.Target{spec})[0], false, []float32{rng.Float32(), rng.Float32()})
+		bins := binfit.Fit(target.Tables([]*wire.Target{spec})[0], false, []float32{rng.Float32(), rng.Float32()})
 		_, got, err := score(must(form.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
 		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
 		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}

@@ -1,7 +1,7 @@
 // Package binning says into which bins a submission's predictions are counted: its risks of a class, or its numbers.
 //
 // No one set of bins suits every model: on a rare outcome, most risks can lie under 0.01. So each
-// submission brings its own. A team makes them with [Fit] and signs them. Everyone else reads
+// submission brings its own. A team makes them with package binfit and signs them. Everyone else reads
 // them with [All], which refuses bins that could misstate a score, and a submission that brings
 // none. A team that cannot fit any says so with [Waived], and gets no figure that needs them.
 // docs/reference/metrics.md says how much bins can hide.
@@ -176,7 +176,7 @@ func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
 		b.keys[i] = math.MaxInt32
 	}
 	for i, edge := range b.Edges {
-		b.keys[i] = keyOf(edge)
+		b.keys[i] = KeyOf(edge)
 	}
 	if err := b.check(); err != nil {
 		return nil, err
@@ -285,7 +285,7 @@ func (b *Bins) Of(risk float32, class int) int {
 	if risk != risk {
 		risk = b.Threshold
 	}
-	key, bin := keyOf(risk), int32(0)
+	key, bin := KeyOf(risk), int32(0)
 	for step := int32(Max / 2); step > 0; step /= 2 {
 		bin += step * above(key, b.keys[(bin+step-1)%Max])
 	}
@@ -296,8 +296,8 @@ func (b *Bins) Of(risk float32, class int) int {
 	return min(max(int(bin), lowest), highest)
 }
 
-// keyOf returns an integer that orders as x does. Both zeros get 0.
-func keyOf(x float32) int32 {
+// KeyOf returns an integer that orders as x does. Both zeros get 0.
+func KeyOf(x float32) int32 {
 	bits := int32(math.Float32bits(x))
 	size, sign := bits&math.MaxInt32, bits>>31
 	return (size ^ sign) - sign

@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -97,22 +96,6 @@ func TestLogIsTheLogarithm(t *testing.T) {
 		x := rapid.Float64Range(1e-45, 1e9).Draw(t, "x")
 		if got, want := Log(x), math.Log(x); !(math.Abs(got-want) <= 1e-15*max(1, math.Abs(want))) {
 			t.Fatalf("got %v, want %v", got, want)
-		}
-	})
-}
-
-func TestChosenBinsAreNeverRefused(t *testing.T) {
-	awkward := rapid.SampledFrom([]float32{0, 1e-45, 1e-30, 0.1, 0.49999997, 0.5, 0.50000006, 0.9999999, 0.99999994, 1, -1, 7, inf})
-	rapid.Check(t, func(t *rapid.T) {
-		spec := &wire.Target{
-			Classes:   []string{"no", "yes"},
-			Bins:      2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"),
-			Threshold: rapid.SampledFrom([]float32{0, 1e-45, 0.1, 0.99999994}).Draw(t, "threshold"),
-		}
-		risks := rapid.SliceOfN(rapid.OneOf(awkward, rapid.Float32Range(0, 1)), 1, 100).Draw(t, "risks")
-		chosen := Fit(target.Tables([]*wire.Target{spec})[0], false, append(risks, nan))
-		if _, err := New(spec, chosen); err != nil || chosen == nil {
-			t.Fatalf("%v: %v", chosen, err)
 		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
-	"pgregory.net/rapid"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -15,29 +14,6 @@ import (
 
 var severalTargets = []*wire.Target{
 	{Label: "stay", Grid: []float32{-4, 0, 10}, Bins: 5}, target.Numbered(3, 4), {Label: "days", Event: "died", Grid: []float32{1, 2}, Bins: 8},
-}
-
-func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
-	tables := target.Tables(severalTargets)
-	rapid.Check(t, func(t *rapid.T) {
-		number := rapid.OneOf(rapid.Float32(), rapid.Float32Range(-3, 3), rapid.SampledFrom([]float32{0, float32(math.Copysign(0, -1)), 1}))
-		predictions := rapid.SliceOfN(number, 1, 60).Draw(t, "predictions")
-		var each []*wire.Bins
-		for _, table := range tables {
-			each = append(each, Fit(table, false, predictions))
-		}
-		all, err := All(tables, Join(tables, each))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, bins := range []*Bins{all[0], all[5]} {
-			for _, x := range slices.Concat(predictions, bins.Edges) {
-				if want, _ := slices.BinarySearch(bins.Edges, x); bins.Of(x, 0) != want {
-					t.Fatalf("%v is in bin %d of %v", x, bins.Of(x, 0), bins.Edges)
-				}
-			}
-		}
-	})
 }
 
 func TestFalseBinsOfALaterTableAreRefused(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
@@ -99,7 +100,7 @@ func (p *population) fit(spec *wire.ChallengeSpec, model int) *wire.Bins {
 			_, value := answerIn(t, own.by[model])
 			sample = append(sample, *value)
 		}
-		each[i] = binning.Fit(t, spec.Noise != nil, sample)
+		each[i] = binfit.Fit(t, spec.Noise != nil, sample)
 	}
 	if joined := binning.Join(tables, each); joined != nil {
 		return joined

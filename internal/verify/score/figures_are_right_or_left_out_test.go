@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -32,7 +32,7 @@ func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, MinHospitals: 5, RankBy: "balanced_accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(records)
 	width := form.SizeNoise(spec, 40).Width
-	bins := binning.Fit(form.Layout(spec).Tables[0], true, []float32{0.001, 0.002, 0.003})
+	bins := binfit.Fit(form.Layout(spec).Tables[0], true, []float32{0.001, 0.002, 0.003})
 
 	const tries = 100
 	above, silent, example := 0, 0, (*Score)(nil)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -51,7 +52,7 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 			}
 			risks[i] = float32(1 / (1 + math.Exp(-mean(class)-separation*s.random.NormFloat64())))
 		}
-		s.given = binning.Fit(form.Layout(s.spec).Tables[0], true, risks)
+		s.given = binfit.Fit(form.Layout(s.spec).Tables[0], true, risks)
 	} else { // the team supplies bins that are equal in log odds
 		placeholders, _ := binning.New(s.spec.Targets[0], nil)
 		s.given = binning.Between(placeholders.Edges...)

@@ -1,4 +1,4 @@
-package binning_test
+package binfit_test
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -14,7 +15,7 @@ import (
 func tableOf(t *wire.Target) target.Table { return target.Tables([]*wire.Target{t})[0] }
 
 // logits is the axis of an integer model whose score is a logit in thousandths.
-var logits = binning.Axis{
+var logits = binfit.Axis{
 	Value: func(key int64) float64 { return 1 / (1 + math.Exp(-float64(key)/1000)) },
 	Key: func(risk float32) int64 {
 		return int64(math.Floor(1000 * math.Log(float64(risk)/(1-float64(risk)))))
@@ -33,7 +34,7 @@ func TestAnySampleGivesBinsThatAreAccepted(t *testing.T) {
 			{Grid: []float32{1, 2, 3}, Event: "died", Bins: count},
 			{Grid: []float32{-5, 0, 5}, Bins: count},
 		}[round%4])
-		predictions, integers := []float32{odd[rng.IntN(3)]}, binning.Sample{Axis: logits, Keys: []int64{0}}
+		predictions, integers := []float32{odd[rng.IntN(3)]}, binfit.Sample{Axis: logits, Keys: []int64{0}}
 		spread, strange := math.Pow(10, 8*rng.Float64()-6), rng.Float64()*float64(rng.IntN(3))
 		for range rng.IntN(1 << rng.IntN(10)) {
 			p := float32(spread * rng.NormFloat64())
@@ -42,13 +43,13 @@ func TestAnySampleGivesBinsThatAreAccepted(t *testing.T) {
 			}
 			predictions, integers.Keys = append(predictions, p), append(integers.Keys, int64(1e4*spread*rng.NormFloat64()))
 		}
-		for _, s := range []binning.Sample{binning.SampleOf(table, predictions), integers} {
+		for _, s := range []binfit.Sample{binfit.SampleOf(table, predictions), integers} {
 			noisy := rng.IntN(2) == 0
 			bins, err := binning.New(table.Target, s.Fit(table, noisy, nil))
 			if err != nil {
 				t.Fatalf("round %d: %v", round, err)
 			}
-			earlier := &binning.Earlier{Cuts: bins.Cuts, Counts: make([][]float64, table.Rows)}
+			earlier := &binfit.Earlier{Cuts: bins.Cuts, Counts: make([][]float64, table.Rows)}
 			for _, edge := range bins.Edges[len(bins.Cuts):] {
 				earlier.Cuts = append(earlier.Cuts, s.Key(edge))
 			}
@@ -63,7 +64,7 @@ func TestAnySampleGivesBinsThatAreAccepted(t *testing.T) {
 }
 
 func TestAHeapGetsABinThatHidesNoOrder(t *testing.T) {
-	table, s := tableOf(target.Numbered(2, 64)), binning.Sample{Axis: logits, Keys: slices.Repeat([]int64{-1234}, 500)}
+	table, s := tableOf(target.Numbered(2, 64)), binfit.Sample{Axis: logits, Keys: slices.Repeat([]int64{-1234}, 500)}
 	for i := range int64(1000) {
 		s.Keys = append(s.Keys, 7*i-5000)
 	}
@@ -78,7 +79,7 @@ func TestAHeapGetsABinThatHidesNoOrder(t *testing.T) {
 }
 
 func TestScoresWhoseRisksAreAllOneKeepTheirOrder(t *testing.T) {
-	table, s := tableOf(target.Numbered(2, 128)), binning.Sample{Axis: logits}
+	table, s := tableOf(target.Numbered(2, 128)), binfit.Sample{Axis: logits}
 	for i := range int64(1000) {
 		s.Keys = append(s.Keys, 50_000+10*i)
 	}
@@ -102,7 +103,7 @@ func TestAWeakModelOfARareOutcomeKeepsItsAUROCOnAThousandRecords(t *testing.T) {
 		return keys
 	}
 	table := tableOf(&wire.Target{Classes: []string{"no", "yes"}, Bins: 128})
-	cuts := binning.Sample{Axis: logits, Keys: draw(5000), Positive: 0.06}.Fit(table, false, nil).Cuts
+	cuts := binfit.Sample{Axis: logits, Keys: draw(5000), Positive: 0.06}.Fit(table, false, nil).Cuts
 	misses := 0
 	for range 500 {
 		keys := draw(1000)

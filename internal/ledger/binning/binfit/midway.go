@@ -1,4 +1,4 @@
-package binning
+package binfit
 
 import (
 	"maps"

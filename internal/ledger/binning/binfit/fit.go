@@ -1,4 +1,6 @@
-package binning
+// Package binfit places a submission's bins where a model's predictions on some records lie. Call [Fit].
+// Only the team runs it: everyone else checks the result with package binning.
+package binfit
 
 import (
 	"cmp"
@@ -6,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,13 +32,13 @@ var Floats = Axis{
 		size := min(max(key, -key), int64(math.Float32bits(math.MaxFloat32)))
 		return math.Copysign(float64(math.Float32frombits(uint32(size))), float64(key))
 	},
-	Key: func(prediction float32) int64 { return int64(keyOf(prediction)) },
+	Key: func(prediction float32) int64 { return int64(binning.KeyOf(prediction)) },
 }
 
 // CutsOf returns the keys at which some bins are cut. Their own cuts may be another model's, so those are
 // kept only if each stands for its edge on this axis. They can then tell apart scores that no float32 edge could.
-func (a Axis) CutsOf(b *Bins) []int64 {
-	const lastBits = 4 * Max * 0x1p-23 // by which edges are moved apart
+func (a Axis) CutsOf(b *binning.Bins) []int64 {
+	const lastBits = 4 * binning.Max * 0x1p-23 // by which edges are moved apart
 	cuts, areOwn := make([]int64, len(b.Edges)), a.Integer && len(b.Cuts) > 0
 	for i, edge := range b.Edges {
 		cuts[i] = a.Key(edge)
@@ -50,7 +53,7 @@ func (a Axis) CutsOf(b *Bins) []int64 {
 }
 
 // Resized returns as many bins as a table has, spread as these are.
-func (b *Bins) Resized(t target.Table) *wire.Bins {
+func Resized(b *binning.Bins, t target.Table) *wire.Bins {
 	ones := slices.Repeat([]float64{1}, b.Len())
 	return SampleOf(t, b.Risks).Fit(t, true, &Earlier{Floats.CutsOf(b), [][]float64{ones, make([]float64, b.Len())}})
 }
@@ -128,7 +131,7 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 	s.Keys = slices.Sorted(slices.Values(s.Keys))
 	cuts, heaps := cutSet{most: t.Columns - 1, within: [2]int64{-intmodel.MaxValue, intmodel.MaxValue}}, s.heaps()
 	if t.Kind == target.Risk {
-		cuts.add(s.Key(Threshold(t.Target)))
+		cuts.add(s.Key(binning.Threshold(t.Target)))
 	}
 	if s.near {
 		cuts.avoided = slices.Compact(slices.Clone(s.Keys))
@@ -435,7 +438,7 @@ func (s Sample) edgesAt(t target.Table, cuts []int64) []float32 {
 		makeRise(edges, least, most)
 		return edges
 	}
-	threshold := Threshold(t.Target)
+	threshold := binning.Threshold(t.Target)
 	at := slices.Index(cuts, s.Key(threshold))
 	edges[at] = threshold
 	if s.Integer && threshold > 2*leastEdge {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -19,8 +20,8 @@ func TestOnlyExponentialsAreTakenForRoundedProbabilities(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		got := make([]model.Prediction, 1)
-		if err := m.Outputs.Predict(got, nil, []float64{0.105, 0.9}); err != nil || math.Abs(got[0].Risk-want) > 1e-6 {
+		got := make([]readout.Prediction, 1)
+		if err := readout.Predict(m.Outputs, got, nil, []float64{0.105, 0.9}); err != nil || math.Abs(got[0].Risk-want) > 1e-6 {
 			t.Errorf("after %s the risk is %v, and should be %v (%v)", last, got[0].Risk, want, err)
 		}
 	}
@@ -49,8 +50,8 @@ func TestRoundedProbabilitiesOutlastReorderingAndOtherTargets(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		got := make([]model.Prediction, 4*len(want))
-		if err := m.Outputs.Predict(got, nil, slices.Repeat(scores, len(want))); err != nil {
+		got := make([]readout.Prediction, 4*len(want))
+		if err := readout.Predict(m.Outputs, got, nil, slices.Repeat(scores, len(want))); err != nil {
 			t.Fatal(err)
 		}
 		for head, risk := range want {
@@ -72,8 +73,8 @@ func TestAVoteWithRoundedProbabilitiesIsNotTakenForLogits(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		got := make([]model.Prediction, 1)
-		if err := m.Outputs.Predict(got, nil, []float64{0.105, 0.9}); err != nil || math.Abs(got[0].Risk-want) > 1e-6 {
+		got := make([]readout.Prediction, 1)
+		if err := readout.Predict(m.Outputs, got, nil, []float64{0.105, 0.9}); err != nil || math.Abs(got[0].Risk-want) > 1e-6 {
 			t.Errorf("with %d weights the risk is %v, and should be %v (%v)", weights, got[0].Risk, want, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
@@ -144,9 +145,9 @@ func checkAgainstRest(t *testing.T, kind string, file []byte, tb *table, scales 
 		return
 	}
 	outputs, withoutLabel := run(t, admitted.Runnable(), features, admitted.Shape...), admitted.Outputs
-	predictions, outcomes := make([]model.Prediction, len(tb.Records)*len(layout.Tables)), make([]uint16, len(tb.Records)*len(layout.Tables))
+	predictions, outcomes := make([]readout.Prediction, len(tb.Records)*len(layout.Tables)), make([]uint16, len(tb.Records)*len(layout.Tables))
 	withoutLabel.Label = ""
-	if err := withoutLabel.Predict(predictions, nil, outputs[len(outputs)-1]); err != nil {
+	if err := readout.Predict(withoutLabel, predictions, nil, outputs[len(outputs)-1]); err != nil {
 		t.Fatal(err)
 	}
 	m.Integer.Evaluator().Outcomes(integersOf(t, scales, features), outcomes)

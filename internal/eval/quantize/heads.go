@@ -21,7 +21,7 @@ type head struct {
 	first int // the unit of its first score, once those have been added
 }
 
-// readOutputs sets the network's heads. It reads the outputs as [model.Outputs.Predict] does.
+// readOutputs sets the network's heads. It reads the outputs as [readout.Predict] does.
 func (t *tracer) readOutputs(errorScales []*wire.Scale) {
 	outputs := t.model.Outputs
 	label, scores := t.tensors[outputs.Label].elements, t.tensors[outputs.Scores].elements

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	ledgerform "github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -93,8 +94,8 @@ func TestEveryTablesOutcomeIsTheFiles(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 			continue
 		}
-		predictions := make([]model.Prediction, len(features)/2*len(layout.Tables))
-		if err := admitted.Outputs.Predict(predictions, nil, run(t, admitted.Runnable(), features, 2)[0]); err != nil {
+		predictions := make([]readout.Prediction, len(features)/2*len(layout.Tables))
+		if err := readout.Predict(admitted.Outputs, predictions, nil, run(t, admitted.Runnable(), features, 2)[0]); err != nil {
 			t.Fatal(err)
 		}
 		outcomes, exported := make([]uint16, len(predictions)), run(t, m.ONNX(), features, 2)[1]

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -28,7 +29,7 @@ func TestAnEarlierPatientsLengthChangesNoLaterResult(t *testing.T) {
 	b.Input("a_valid", onnx.DataType_FLOAT, 0)
 	b.Output(b.Op("Concat", sums, onnx.Int("axis", 1)), onnx.DataType_FLOAT, inputs)
 	m := must(model.Admit(b.Model().Bytes(), model.Task{Inputs: offered, Heads: make([]model.Head, inputs), MaxCost: 1e6}))
-	after := func(firstLength int) []model.Prediction {
+	after := func(firstLength int) []readout.Prediction {
 		file := must(os.Create(filepath.Join(t.TempDir(), "patients")))
 		defer file.Close()
 		w := bundlefile.NewWriter(file, patients)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -22,18 +23,18 @@ import (
 var misbehaviours = map[string]func() []byte{
 	"hang":           hang,
 	"silent":         func() []byte { return nil },
-	"short":          func() []byte { return replyOf(model.Prediction{})[1:] },
-	"unknown-class":  func() []byte { return replyOf(model.Prediction{Class: 2}) },
-	"negative-class": func() []byte { return replyOf(model.Prediction{Class: -2}) },
-	"large-risk":     func() []byte { return replyOf(model.Prediction{Risk: 1.5}) },
-	"negative-risk":  func() []byte { return replyOf(model.Prediction{Risk: -0.5}) },
-	"NaN-risk":       func() []byte { return replyOf(model.Prediction{Risk: math.NaN()}) },
-	"failed-risk":    func() []byte { return replyOf(model.Prediction{Failed: true, Risk: 0.5}) },
+	"short":          func() []byte { return replyOf(readout.Prediction{})[1:] },
+	"unknown-class":  func() []byte { return replyOf(readout.Prediction{Class: 2}) },
+	"negative-class": func() []byte { return replyOf(readout.Prediction{Class: -2}) },
+	"large-risk":     func() []byte { return replyOf(readout.Prediction{Risk: 1.5}) },
+	"negative-risk":  func() []byte { return replyOf(readout.Prediction{Risk: -0.5}) },
+	"NaN-risk":       func() []byte { return replyOf(readout.Prediction{Risk: math.NaN()}) },
+	"failed-risk":    func() []byte { return replyOf(readout.Prediction{Failed: true, Risk: 0.5}) },
 	"our-own-fault":  func() []byte { var reply *[]byte; return *reply },
 	// A fault's signal that was sent, and not raised, is not the model's doing.
 	"sent-fault": func() []byte {
 		attempt(func() error { return unix.Tgkill(unix.Getpid(), unix.Gettid(), unix.SIGFPE) })
-		return replyOf(model.Prediction{})
+		return replyOf(readout.Prediction{})
 	},
 }
 
@@ -53,7 +54,7 @@ func isHanging(pid int) bool {
 	return len(threads) > hangingThreads
 }
 
-func replyOf(p model.Prediction) []byte {
+func replyOf(p readout.Prediction) []byte {
 	reply := newPredictions(hostileRequest("", ""))
 	reply.put(0, p)
 	return reply.encoded
@@ -104,9 +105,9 @@ func TestModelFailsOnExactlyItsBadRecords(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, got := range predictions {
-			want := model.Prediction{Failed: true}
+			want := readout.Prediction{Failed: true}
 			if values[i] == good {
-				want = model.Prediction{Class: 1, Risk: 0.75}
+				want = readout.Prediction{Class: 1, Risk: 0.75}
 			}
 			if got != want {
 				t.Fatalf("%+v, record %d: got %+v, want %+v", c, i, got, want)
@@ -142,7 +143,7 @@ func TestModelThatCrashesFailsEveryRecord(t *testing.T) {
 	req := unadmittedRequest(b, model.Outputs{Label: label, Heads: model.Classifier(2)}, 2)
 
 	pool := testPool(t, Options{}, Probe())
-	for second, want := range map[float32][]model.Prediction{
+	for second, want := range map[float32][]readout.Prediction{
 		math.MinInt64: {{Class: 1, Risk: 1}, {Class: 1, Risk: 1}},
 		-1:            {{Class: 1, Risk: 1}, {Failed: true}},
 	} {
@@ -175,7 +176,7 @@ func TestShortageOfMemoryIsNeverAPrediction(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if failures < 5 || slices.Contains(want, model.Prediction{Failed: true}) {
+	if failures < 5 || slices.Contains(want, readout.Prediction{Failed: true}) {
 		t.Errorf("memory ran out %d times, or the model fails by itself", failures)
 	}
 }

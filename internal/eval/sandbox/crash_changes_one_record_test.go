@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -30,7 +31,7 @@ func TestARecordThatCrashesTheRuntimeChangesNoOtherRecordsResult(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if changed := slices.DeleteFunc(got, func(p model.Prediction) bool { return p == model.Prediction{Class: 1, Risk: 1} }); len(changed) > 1 {
+	if changed := slices.DeleteFunc(got, func(p readout.Prediction) bool { return p == readout.Prediction{Class: 1, Risk: 1} }); len(changed) > 1 {
 		t.Errorf("one record changed the results of %d", len(changed))
 	}
 }
@@ -54,7 +55,7 @@ func TestAFaultChangesNoBitOfAnotherRecordsResult(t *testing.T) {
 	for i := range values {
 		values[i] += 3
 	}
-	run := func(values []float32) []model.Prediction {
+	run := func(values []float32) []readout.Prediction {
 		req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, records)
 		req.Threads = 2
 		return must(listed(pool.run(t.Context(), req, testFeatures(t, values, 1))))
@@ -63,9 +64,9 @@ func TestAFaultChangesNoBitOfAnotherRecordsResult(t *testing.T) {
 	for name, bad := range map[string]float32{"a crash": -1, "an error": 0} {
 		spoilt, want := slices.Clone(values), slices.Clone(before)
 		for _, i := range []int{0, 7, 8, maxBatch, records - 1} {
-			spoilt[i], want[i] = bad, model.Prediction{Failed: true}
+			spoilt[i], want[i] = bad, readout.Prediction{Failed: true}
 		}
-		if slices.Contains(before, model.Prediction{Failed: true}) || !slices.Equal(run(spoilt), want) {
+		if slices.Contains(before, readout.Prediction{Failed: true}) || !slices.Equal(run(spoilt), want) {
 			t.Errorf("%s on some records changed the results of others", name)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -240,7 +241,7 @@ func TestExternalDataCannotBeRead(t *testing.T) {
 	b.Output(risk, onnx.DataType_DOUBLE, 1)
 
 	req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, 1)
-	for support, want := range map[Support]model.Prediction{
+	for support, want := range map[Support]readout.Prediction{
 		{}:              {Class: 1, Risk: secret},
 		{Seccomp: true}: {Failed: true},
 		Probe():         {Failed: true},

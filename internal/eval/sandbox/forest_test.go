@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
@@ -41,13 +42,13 @@ func checkForest(t *testing.T, pool *Pool, m *model.Model, values []float32, wan
 	if chosen.usesForest() != wantSplit {
 		t.Errorf("our evaluator is used: %v, want %v", !wantSplit, wantSplit)
 	}
-	var want []model.Prediction
+	var want []readout.Prediction
 	for batch := range slices.Chunk(values, stock.Batch*stock.width()) {
 		// A child fills up its last batch, and the runtime rounds by a batch's size.
-		records, predictions := len(batch)/stock.width(), make([]model.Prediction, stock.Batch)
+		records, predictions := len(batch)/stock.width(), make([]readout.Prediction, stock.Batch)
 		batch = slices.Concat(batch, slices.Repeat(batch[:stock.width()], stock.Batch-records))
 		var space workspace
-		if ok, err := stock.run(&space, batch); !ok || stock.Outputs.Predict(predictions, space.labels, space.scores) != nil {
+		if ok, err := stock.run(&space, batch); !ok || readout.Predict(stock.Outputs, predictions, space.labels, space.scores) != nil {
 			t.Fatalf("the model failed: %v", err)
 		}
 		want = append(want, predictions[:records]...)

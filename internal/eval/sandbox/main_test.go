@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -42,7 +43,7 @@ func predictOrMisbehave(req *request, loaded func() (source, error)) ([]byte, er
 		return nil, err
 	}
 	if try, ok := attempts[name]; ok {
-		return replyOf(model.Prediction{Failed: try(argument, features) != nil}), nil
+		return replyOf(readout.Prediction{Failed: try(argument, features) != nil}), nil
 	}
 	return misbehaviours[name](), nil
 }
@@ -114,18 +115,18 @@ func admit(t testing.TB, file []byte, width, classes int) *model.Model {
 	return m
 }
 
-func listed(p *Predictions, err error) (list []model.Prediction, _ error) {
+func listed(p *Predictions, err error) (list []readout.Prediction, _ error) {
 	for i := 0; p != nil && i < p.Len(); i++ {
 		list = append(list, p.At(i))
 	}
 	return list, err
 }
 
-func failures(records int) []model.Prediction {
-	return slices.Repeat([]model.Prediction{{Failed: true}}, records)
+func failures(records int) []readout.Prediction {
+	return slices.Repeat([]readout.Prediction{{Failed: true}}, records)
 }
 
-func mustRun(t testing.TB, pool *Pool, m *model.Model, features *Features, cores int) []model.Prediction {
+func mustRun(t testing.TB, pool *Pool, m *model.Model, features *Features, cores int) []readout.Prediction {
 	t.Helper()
 	predictions, err := listed(pool.Run(t.Context(), m, features, cores))
 	if err != nil || len(predictions) != features.Len() {

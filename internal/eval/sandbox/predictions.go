@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 )
 
 // Predictions holds each record's prediction in every table, as the child sent them: a byte with
@@ -39,7 +39,7 @@ func newPredictions(req *request) *Predictions {
 func allFailed(req *request) *Predictions {
 	p := newPredictions(req)
 	for i := range p.Len() {
-		p.put(i, model.Prediction{Failed: true})
+		p.put(i, readout.Prediction{Failed: true})
 	}
 	return p
 }
@@ -69,12 +69,12 @@ func readPredictions(child io.Reader, req *request) (*Predictions, error) {
 func (p *Predictions) Len() int { return len(p.encoded) / p.size }
 
 // At returns one prediction. Those of a record are neighbours.
-func (p *Predictions) At(i int) model.Prediction {
+func (p *Predictions) At(i int) readout.Prediction {
 	class, risk := p.get(i)
 	if class == failedClass {
-		return model.Prediction{Failed: true}
+		return readout.Prediction{Failed: true}
 	}
-	return model.Prediction{Class: class, Risk: risk}
+	return readout.Prediction{Class: class, Risk: risk}
 }
 
 func (p *Predictions) get(i int) (class int, risk float64) {
@@ -86,7 +86,7 @@ func (p *Predictions) get(i int) (class int, risk float64) {
 }
 
 // put sets the predictions from one on.
-func (p *Predictions) put(first int, predictions ...model.Prediction) {
+func (p *Predictions) put(first int, predictions ...readout.Prediction) {
 	for i, prediction := range predictions {
 		at := p.encoded[(first+i)*p.size:]
 		at[0] = byte(prediction.Class)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -20,7 +21,7 @@ func TestNoThreadOfAChildMeetsADenormal(t *testing.T) {
 		product := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{c.factor}, 1))})
 		b.Output(b.Op("Sign", []string{product}), onnx.DataType_FLOAT, 1)
 		got := mustRun(t, pool, admit(t, b.Model().Bytes(), 1, 2), testFeatures(t, slices.Repeat([]float32{c.feature}, records), 1), 4)
-		if !slices.Equal(got, make([]model.Prediction, records)) {
+		if !slices.Equal(got, make([]readout.Prediction, records)) {
 			t.Errorf("a denormal number that is %s is not zero", name)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -73,7 +74,7 @@ func runAsAHospital(t *testing.T, m *model.Model, features *Features, cores int)
 	if plan.Uneven {
 		run.PadTo(time.Duration(plan.Cost) * time.Duration(features.Len()) * 3 / 2)
 	}
-	if got := must(listed(run.Predict(t.Context(), 0))); slices.ContainsFunc(got, func(p model.Prediction) bool { return p.Failed }) {
+	if got := must(listed(run.Predict(t.Context(), 0))); slices.ContainsFunc(got, func(p readout.Prediction) bool { return p.Failed }) {
 		t.Errorf("some patients failed: %+v", got)
 	}
 	state := run.child.outcome()
@@ -161,7 +162,7 @@ func TestEveryPatientComesAtTheGreatestSidesWithItsValidity(t *testing.T) {
 			want = slices.Concat(want, []float32{1, 2, 3, 4}, padded, valid)
 			return bundlefile.AppendTensor(nil, sides, own)
 		}), 2)))
-		if !slices.EqualFunc(got, want, func(p model.Prediction, value float32) bool { return !p.Failed && p.Risk == float64(value) }) {
+		if !slices.EqualFunc(got, want, func(p readout.Prediction, value float32) bool { return !p.Failed && p.Risk == float64(value) }) {
 			t.Errorf("%+v, with a validity of %v: the model saw %+v, and should see %v", in, elem, got, want)
 		}
 	}

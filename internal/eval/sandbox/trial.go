@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -30,7 +31,7 @@ func selfTest(child *process, trial *model.Model) error {
 	}
 	var done progress
 	err = child.predict(req, features, &done)
-	if got, _ := done.get(); err == nil && got.At(0) != (model.Prediction{Class: 1, Risk: 0.75}) {
+	if got, _ := done.get(); err == nil && got.At(0) != (readout.Prediction{Class: 1, Risk: 0.75}) {
 		return errors.New("ONNX Runtime does not work inside the sandbox: a known model gave the wrong answer")
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 )
@@ -17,7 +18,7 @@ import (
 
 // An outcome is all that one run made of a sample.
 type outcome struct {
-	predictions []model.Prediction
+	predictions []readout.Prediction
 	mu          sync.Mutex
 	masks       map[int][][sha256.Size]byte // by patient
 }

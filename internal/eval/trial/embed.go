@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -28,7 +29,7 @@ func (on Machine) Embed(ctx context.Context, e *wire.Encoder, m *model.Model, se
 		for _, value := range vector {
 			squares += value.Risk * value.Risk
 		}
-		if squares == 0 || slices.ContainsFunc(vector, func(p model.Prediction) bool { return p.Failed || math.Abs(p.Risk) == math.MaxFloat32 }) {
+		if squares == 0 || slices.ContainsFunc(vector, func(p readout.Prediction) bool { return p.Failed || math.Abs(p.Risk) == math.MaxFloat32 }) {
 			return nil, fmt.Errorf("the encoder gives no usable embedding for record %d", len(embedded.Rows)+1)
 		}
 		row := make([]float32, len(vector))

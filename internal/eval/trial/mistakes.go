@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -51,7 +51,7 @@ func lostGaps(m *prepare.Model) error {
 const onTheFence = 1e-4
 
 // judge notes the mistakes that a model's own predictions on a sample show, and returns them as answers.
-func (r *Result) judge(spec *wire.ChallengeSpec, sample *records.Set, predictions []model.Prediction) answers {
+func (r *Result) judge(spec *wire.ChallengeSpec, sample *records.Set, predictions []readout.Prediction) answers {
 	tables, own, moved := target.Tables(target.WithoutMasks(spec.Targets)), answersOf(spec, predictions), 0
 	for i, p := range predictions {
 		if t := tables[i%len(tables)]; !p.Failed && len(t.Classes) == 2 && math.Abs(p.Risk-0.5) > onTheFence && (p.Risk > 0.5) != (p.Class == 1) {
@@ -81,7 +81,7 @@ func (r *Result) tryPublic(ctx context.Context, on Machine, m *prepare.Model, se
 	if m.Original != nil && len(m.Original.Outputs.Masks) > 0 {
 		err = public.tryMasks(ctx, on, m.Spec, m.Original, set, ran)
 	} else {
-		ran.predictions, _, err = public.predictOn(ctx, on, m, set, func(set *records.Set) ([]model.Prediction, error) { return on.predict(ctx, m.Original, set) })
+		ran.predictions, _, err = public.predictOn(ctx, on, m, set, func(set *records.Set) ([]readout.Prediction, error) { return on.predict(ctx, m.Original, set) })
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 )
 
@@ -16,12 +17,12 @@ const PythonVariable = "TALLYBOARD_PYTHON"
 // A Machine is where models are tried.
 type Machine struct {
 	// Sandbox is Predict of package confined. It is nil in someone else's program.
-	Sandbox func(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error)
+	Sandbox func(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]readout.Prediction, error)
 
 	keepsDenormals *bool // is set, unless it is nil, by a Python that cannot take them as 0 as hospitals do
 }
 
-func (on Machine) predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
+func (on Machine) predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]readout.Prediction, error) {
 	if on.Sandbox == nil {
 		return nil, notLinked{}
 	}
@@ -29,13 +30,13 @@ func (on Machine) predictInSandbox(ctx context.Context, m *model.Model, set *rec
 }
 
 // predict is [Machine.predictJudged] where no masks are wanted.
-func (on Machine) predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
+func (on Machine) predict(ctx context.Context, m *model.Model, set *records.Set) ([]readout.Prediction, error) {
 	return on.predictJudged(ctx, m, set, nil)
 }
 
 // predictJudged runs a model in the sandbox that hospitals use. Where that cannot start, as on macOS and Windows,
 // it uses the onnxruntime of the team's own Python. The model is the team's own, and so needs no confining.
-func (on Machine) predictJudged(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
+func (on Machine) predictJudged(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]readout.Prediction, error) {
 	predictions, err := on.predictInSandbox(ctx, m, set, judge)
 	if _, absent := err.(noSandbox); !absent {
 		return predictions, err

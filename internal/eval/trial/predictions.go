@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -42,10 +43,10 @@ func (on Machine) Predict(ctx context.Context, spec *wire.ChallengeSpec, file []
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model would be refused: %v", err)
 	}
-	return predictOwn(spec, set, func(set *records.Set) ([]model.Prediction, error) { return on.predict(ctx, admitted, set) })
+	return predictOwn(spec, set, func(set *records.Set) ([]readout.Prediction, error) { return on.predict(ctx, admitted, set) })
 }
 
-func predictOwn(spec *wire.ChallengeSpec, set *records.Set, run func(*records.Set) ([]model.Prediction, error)) (*Predictions, error) {
+func predictOwn(spec *wire.ChallengeSpec, set *records.Set, run func(*records.Set) ([]readout.Prediction, error)) (*Predictions, error) {
 	predictions, err := run(set)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
@@ -62,7 +63,7 @@ func (on Machine) PredictScored(ctx context.Context, m *prepare.Model, set *reco
 	if m.Original == nil {
 		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "this is an integer model; give its ONNX file")
 	}
-	run := remembering(func(set *records.Set) ([]model.Prediction, error) { return on.predict(ctx, m.Original, set) })
+	run := remembering(func(set *records.Set) ([]readout.Prediction, error) { return on.predict(ctx, m.Original, set) })
 	p, err := predictOwn(m.Spec, set, run)
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
@@ -121,9 +122,9 @@ func (p *python) await() (ok bool, _ error) {
 }
 
 // predict is as [Machine.Sandbox].
-func (p *python) predict(set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
+func (p *python) predict(set *records.Set, judge func(patient int, masks [][]byte) error) ([]readout.Prediction, error) {
 	tables := len(p.m.Outputs.Tables())
-	predictions := make([]model.Prediction, set.Len()*tables)
+	predictions := make([]readout.Prediction, set.Len()*tables)
 	if p.m.Bundle == nil {
 		features, err := set.Values()
 		for first, width := 0, set.Schema.Width(); err == nil && first < set.Len(); first += p.m.Batch {
@@ -175,7 +176,7 @@ func (p *python) inputsOf(patient bundlefile.Patient) (values []float32) {
 }
 
 // call fills in the predictions for so many records. If the model gave no error, any masks are next to be read.
-func (p *python) call(into []model.Prediction, records int, inputs []float32) (ok bool, err error) {
+func (p *python) call(into []readout.Prediction, records int, inputs []float32) (ok bool, err error) {
 	_ = binary.Write(p.to, binary.LittleEndian, uint32(records)) // the flush has these errors
 	_ = binary.Write(p.to, binary.LittleEndian, inputs)
 	ok, err = p.await()
@@ -197,7 +198,7 @@ func (p *python) call(into []model.Prediction, records int, inputs []float32) (o
 	if err != nil {
 		return false, err
 	}
-	return true, p.m.Outputs.Predict(into, labels, scores)
+	return true, readout.Predict(p.m.Outputs, into, labels, scores)
 }
 
 // readMask returns it packed, or nil if it is not usable.

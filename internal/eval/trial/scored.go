@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -13,7 +13,7 @@ import (
 )
 
 // beforeBins returns the answers that hospitals would put in bins: the integer model's, or else the file's on records that are rounded to any scales.
-func beforeBins(m *prepare.Model, set *records.Set, run func(*records.Set) ([]model.Prediction, error)) (answers, error) {
+func beforeBins(m *prepare.Model, set *records.Set, run func(*records.Set) ([]readout.Prediction, error)) (answers, error) {
 	if m.Spec.Inference != wire.Inference_INFERENCE_OFF {
 		integers, err := challenge.Integers(m.Spec, set)
 		if err != nil {

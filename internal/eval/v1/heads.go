@@ -26,7 +26,7 @@ type head struct {
 	step  float64 // the real number that 1 stands for in a score, once those have been rounded
 }
 
-// readOutputs sets the network's heads. It reads the outputs as [model.Outputs.Predict] does.
+// readOutputs sets the network's heads. It reads the outputs as [readout.Predict] does.
 func (t *tracer) readOutputs() {
 	outputs := t.model.Outputs
 	label, scores := t.tensors[outputs.Label].elements, t.tensors[outputs.Scores].elements

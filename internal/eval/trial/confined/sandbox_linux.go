@@ -8,12 +8,13 @@ import (
 	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 )
 
 // Predict runs a model on some records. Any judge is given each patient's masks.
-func Predict(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
+func Predict(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]readout.Prediction, error) {
 	features, err := featuresOf(m, set)
 	if err != nil {
 		return nil, err
@@ -28,7 +29,7 @@ func Predict(ctx context.Context, m *model.Model, set *records.Set, judge func(p
 	if err != nil {
 		return nil, err
 	}
-	predictions := make([]model.Prediction, result.Len())
+	predictions := make([]readout.Prediction, result.Len())
 	for i := range predictions {
 		predictions[i] = result.At(i)
 	}

@@ -1,4 +1,4 @@
-package model
+package readout
 
 import (
 	"math"
@@ -6,10 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
-var severalHeads = []Head{{Name: "stay", Range: 30}, {Name: "grade", Classes: 3, AgainstRest: true}, {Name: "edema", Classes: 2}}
+var severalHeads = []model.Head{{Name: "stay", Range: 30}, {Name: "grade", Classes: 3, AgainstRest: true}, {Name: "edema", Classes: 2}}
 
 // withOutputs returns a model with an output of each width. One of width 0 is an integer label.
 func withOutputs(widths ...int) []byte {
@@ -27,12 +28,12 @@ func withOutputs(widths ...int) []byte {
 
 func TestOutputsAreSharedOutAmongTheTargets(t *testing.T) {
 	for _, widths := range [][]int{{5}, {1, 3, 1}, {0, 4, 1}} {
-		if m, err := Admit(withOutputs(widths...), Task{Shape: []int{2}, Heads: severalHeads}); err != nil || m.Outputs.Width != 5 || m.Outputs.Label != "" {
+		if m, err := model.Admit(withOutputs(widths...), model.Task{Shape: []int{2}, Heads: severalHeads}); err != nil || m.Outputs.Width != 5 || m.Outputs.Label != "" {
 			t.Errorf("outputs of the widths %v: %v", widths, err)
 		}
 	}
 	for says, c := range map[string]struct {
-		heads  []Head
+		heads  []model.Head
 		widths []int
 	}{
 		"[N, 4] in all; give floating-point outputs that side by side have the shape [N, 5]": {severalHeads, []int{1, 3}},
@@ -40,7 +41,7 @@ func TestOutputsAreSharedOutAmongTheTargets(t *testing.T) {
 		"the predicted stay, then a score for each of the 3 classes of grade, then the probability of edema": {severalHeads, []int{0}},
 		"the challenge needs each class's risk": {severalHeads[1:2], []int{0}},
 	} {
-		if _, err := Admit(withOutputs(c.widths...), Task{Shape: []int{2}, Heads: c.heads}); err == nil || !strings.Contains(err.Error(), says) {
+		if _, err := model.Admit(withOutputs(c.widths...), model.Task{Shape: []int{2}, Heads: c.heads}); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("want %q, got %v", says, err)
 		}
 	}
@@ -48,7 +49,7 @@ func TestOutputsAreSharedOutAmongTheTargets(t *testing.T) {
 
 func TestEachHeadReadsItsOwnScores(t *testing.T) {
 	nan, failed, ln2 := math.NaN(), Prediction{Failed: true}, math.Ln2
-	o := Outputs{Scores: "scores", Width: 5, Heads: severalHeads}
+	o := model.Outputs{Scores: "scores", Width: 5, Heads: severalHeads}
 	scores := []float64{
 		-7.5, 0.25, 0.125, 0.625, 0.75, // probabilities
 		math.Inf(1), ln2, 0, 0, 3, // logits
@@ -66,24 +67,24 @@ func TestEachHeadReadsItsOwnScores(t *testing.T) {
 	same := func(a, b Prediction) bool {
 		return a.Class == b.Class && a.Failed == b.Failed && math.Abs(a.Risk-b.Risk) < 1e-12
 	}
-	if err := o.Predict(got, nil, scores); err != nil || !slices.EqualFunc(got, want, same) {
+	if err := Predict(o, got, nil, scores); err != nil || !slices.EqualFunc(got, want, same) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
 
-// BenchmarkPredict is what [Outputs.ReadingCost] rests on.
+// BenchmarkPredict is what [model.Outputs.ReadingCost] rests on.
 func BenchmarkPredict(b *testing.B) {
-	for name, o := range map[string]Outputs{
-		"14 labels":  {Scores: "s", Width: 14, Heads: slices.Repeat(Classifier(2), 14)},
-		"27 classes": {Scores: "s", Width: 27, Heads: []Head{{Classes: 27, AgainstRest: true}}},
+	for name, o := range map[string]model.Outputs{
+		"14 labels":  {Scores: "s", Width: 14, Heads: slices.Repeat(model.Classifier(2), 14)},
+		"27 classes": {Scores: "s", Width: 27, Heads: []model.Head{{Classes: 27, AgainstRest: true}}},
 	} {
 		b.Run(name, func(b *testing.B) {
-			scores, predictions := make([]float64, MaxBatch*o.Width), make([]Prediction, MaxBatch*len(o.Tables()))
+			scores, predictions := make([]float64, model.MaxBatch*o.Width), make([]Prediction, model.MaxBatch*len(o.Tables()))
 			for i := range scores {
 				scores[i] = math.Sin(float64(i * i))
 			}
 			for b.Loop() {
-				_ = o.Predict(predictions, nil, scores)
+				_ = Predict(o, predictions, nil, scores)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(predictions)), "ns/table")
 		})

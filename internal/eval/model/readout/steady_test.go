@@ -1,17 +1,19 @@
-package model
+package readout
 
 import (
 	"math"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 )
 
 // A processor is slow over denormal numbers, and a model can choose which records have scores that far apart.
 func TestReadingScoresMakesNoDenormalNumber(t *testing.T) {
-	for _, head := range []Head{{Classes: 2}, {Classes: 3, AgainstRest: true}} {
-		o := Outputs{Scores: "scores", Width: head.Classes, Heads: []Head{head}}
+	for _, head := range []model.Head{{Classes: 2}, {Classes: 3, AgainstRest: true}} {
+		o := model.Outputs{Scores: "scores", Width: head.Classes, Heads: []model.Head{head}}
 		for gap := 0.0; gap < 800; gap += 0.5 {
 			predictions := make([]Prediction, len(o.Tables()))
-			if err := o.Predict(predictions, nil, []float64{3, 3 - gap, 3}[:o.Width]); err != nil {
+			if err := Predict(o, predictions, nil, []float64{3, 3 - gap, 3}[:o.Width]); err != nil {
 				t.Fatal(err)
 			}
 			for _, p := range predictions {

@@ -1,9 +1,11 @@
-package model
+package readout
 
 import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 )
 
 func TestPredict(t *testing.T) {
@@ -38,14 +40,14 @@ func TestPredict(t *testing.T) {
 		{"risk over a half", 2, nil, []float64{0.51}, Prediction{Class: 1, Risk: 0.51}},
 		{"risk out of range", 2, nil, []float64{-3}, Prediction{Class: 0, Risk: 0}},
 	} {
-		o := Outputs{Width: len(c.scores), Heads: Classifier(c.classes)}
+		o := model.Outputs{Width: len(c.scores), Heads: model.Classifier(c.classes)}
 		var labels []int64
 		if c.label != nil {
 			o.Label, labels = "label", []int64{-1, c.label[0]}
 		}
 		// The record follows one that fails, which must make no difference to it.
 		got := make([]Prediction, 2)
-		err := o.Predict(got, labels, slices.Concat(slices.Repeat([]float64{nan}, o.Width), c.scores))
+		err := Predict(o, got, labels, slices.Concat(slices.Repeat([]float64{nan}, o.Width), c.scores))
 		if err != nil {
 			t.Fatalf("%s: %v", c.name, err)
 		}
@@ -56,9 +58,9 @@ func TestPredict(t *testing.T) {
 }
 
 func TestPredictRefusesOutputsOfTheWrongSize(t *testing.T) {
-	o := Outputs{Label: "label", Scores: "scores", Width: 2, Heads: Classifier(2)}
+	o := model.Outputs{Label: "label", Scores: "scores", Width: 2, Heads: model.Classifier(2)}
 	for _, sizes := range [][2]int{{2, 6}, {3, 5}, {0, 6}, {3, 0}} {
-		if err := o.Predict(make([]Prediction, 3), make([]int64, sizes[0]), make([]float64, sizes[1])); err == nil {
+		if err := Predict(o, make([]Prediction, 3), make([]int64, sizes[0]), make([]float64, sizes[1])); err == nil {
 			t.Errorf("%d labels and %d scores were taken for three records", sizes[0], sizes[1])
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -35,7 +36,7 @@ func (c *Client) BaseState(ctx context.Context, limit Limit, base *wire.Checkpoi
 				}
 				return answer, nil
 			}
-			err := link.ReadSnapshot(base, next, func(writes []merkletree.Write) error { store.Apply(writes); return nil })
+			err := link.ReadSnapshot(base, next, func(writes []merkle.Write) error { store.Apply(writes); return nil })
 			if err == nil {
 				return store, nil
 			}

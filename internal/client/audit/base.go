@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -57,7 +57,7 @@ func (a *auditor) crossGap(ctx context.Context, base *wire.Checkpoint) error {
 
 // AtBase returns the record of a base, whose state has these values, given r's up to a height. The rosters before the base's had these sizes.
 // It requires that whatever r saw sealed, published or enrolled for good is still there.
-func (r *Record) AtBase(height uint64, base *wire.Checkpoint, state []merkletree.Write, sizes []int) (*Record, error) {
+func (r *Record) AtBase(height uint64, base *wire.Checkpoint, state []merkle.Write, sizes []int) (*Record, error) {
 	past := r.Past()
 	past.Gap = Gap{After: height, Base: base.Height}
 	next, err := ResumeRecord(base, state, past)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -36,7 +36,7 @@ func TestABaseMustKeepWhatAnEarlierAuditSaw(t *testing.T) {
 	} {
 		state := c.Store.Values()
 		if test.change != nil {
-			i := slices.IndexFunc(state, func(w merkletree.Write) bool { return bytes.HasPrefix(w.Key, []byte(test.prefix)) })
+			i := slices.IndexFunc(state, func(w merkle.Write) bool { return bytes.HasPrefix(w.Key, []byte(test.prefix)) })
 			state[i].Value = test.change(state[i].Value)
 		}
 		earlier := lt.Must(audit.ResumeRecord(audited, seen, new(audit.Past)))

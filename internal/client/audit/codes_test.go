@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -30,7 +31,7 @@ func TestRecordFollowsInvitationCodes(t *testing.T) {
 	} {
 		record := audit.NewRecord()
 		write := func(key string, value proto.Message) {
-			ledgertest.Must(0, record.Observe(&wire.Checkpoint{TimeMs: 100}, []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + key), Value: wire.Encode(value)}}))
+			ledgertest.Must(0, record.Observe(&wire.Checkpoint{TimeMs: 100}, []merkle.Write{{Key: []byte(merkletree.ValuePrefix + key), Value: wire.Encode(value)}}))
 		}
 		write("challenge/sepsis", &wire.Challenge{Spec: spec, Teams: uint32(min(len(history), 1)), CodesWithdrawn: 1})
 		write("panel/sepsis/test", &wire.Panel{Challenge: "sepsis"})

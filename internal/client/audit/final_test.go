@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -72,7 +73,7 @@ func recordWith(c *ledgertest.Consortium, key string, rewrite func([]byte) []byt
 	for _, block := range c.Blocks {
 		store.Apply(outcome.Writes)
 		outcome = ledgertest.Must(ledger.Apply(store, outcome.Checkpoint, block))
-		var seen []merkletree.Write
+		var seen []merkle.Write
 		for _, w := range outcome.Writes {
 			if string(w.Key) == merkletree.ValuePrefix+key {
 				w.Value = rewrite(w.Value)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -36,7 +37,7 @@ func TestRecordHoldsScoresToTheirBudget(t *testing.T) {
 		{"challenge/sepsis", changed(challenge, func(c *wire.Challenge) { c.Spec.Noise.Budget /= 100 }), "than one score may"},
 	} {
 		record := observed(c)
-		ledgertest.Must(0, record.Observe(c.At, []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
+		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
 		checks := record.Check()
 		findings := checks[slices.IndexFunc(checks, func(c audit.Check) bool { return c.Name == "noise" })].Findings
 		if (len(findings) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(findings), test.finding) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -37,10 +38,10 @@ func (r *Record) Past() *Past {
 }
 
 // ResumeRecord returns the record that had this past when it had observed a checkpoint, whose state has these values.
-func ResumeRecord(at *wire.Checkpoint, state []merkletree.Write, p *Past) (*Record, error) {
-	r, writes := NewRecord(), make([]merkletree.Write, len(state))
+func ResumeRecord(at *wire.Checkpoint, state []merkle.Write, p *Past) (*Record, error) {
+	r, writes := NewRecord(), make([]merkle.Write, len(state))
 	for i, w := range state {
-		writes[i] = merkletree.Write{Key: append([]byte(merkletree.ValuePrefix), w.Key...), Value: w.Value}
+		writes[i] = merkle.Write{Key: append([]byte(merkletree.ValuePrefix), w.Key...), Value: w.Value}
 	}
 	if err := r.Observe(at, writes); err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -134,7 +135,7 @@ func (p *progress) saveReplay(at *wire.Checkpoint, store *merkletree.Memory, pas
 				return err
 			}
 		}
-		return errors.Join(out.Encode([]merkletree.Write{}), buffer.Flush())
+		return errors.Join(out.Encode([]merkle.Write{}), buffer.Flush())
 	})
 }
 
@@ -173,9 +174,9 @@ func (p *progress) readReplay(in *gob.Decoder, store *merkletree.Memory) (*wire.
 	if !bytes.Equal(head.Sum, wire.Digest("replayed", head.Checkpoint, head.Past)) || !bytes.Equal(at.Consortium, p.consortium) {
 		return nil, nil, errors.New("its checkpoint is another")
 	}
-	var state []merkletree.Write
+	var state []merkle.Write
 	for {
-		var values []merkletree.Write
+		var values []merkle.Write
 		if err := in.Decode(&values); err != nil {
 			return nil, nil, err
 		}

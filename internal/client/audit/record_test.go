@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -79,7 +80,7 @@ func TestRecord(t *testing.T) {
 		record := audit.NewRecord()
 		for _, outcome := range append(slices.Clip(history), &ledger.Outcome{
 			Checkpoint: &wire.Checkpoint{Height: now.Height, TimeMs: now.TimeMs},
-			Writes:     []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}},
+			Writes:     []merkle.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}},
 		}) {
 			if err := record.Observe(outcome.Checkpoint, outcome.Writes); err != nil {
 				t.Fatal(err)
@@ -94,8 +95,8 @@ func TestRecord(t *testing.T) {
 func TestRecordFindsAChallengeOpenedWithAnInheritedKey(t *testing.T) {
 	record := audit.NewRecord()
 	genesis := ledgertest.Must(ledger.Genesis(ledgertest.Found(1, 1).Trust))
-	opened := merkletree.Write{Key: []byte(merkletree.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(&wire.Challenge{KeyEpoch: 1, Open: true})}
-	for height, writes := range [][]merkletree.Write{genesis.Writes, {opened}} {
+	opened := merkle.Write{Key: []byte(merkletree.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(&wire.Challenge{KeyEpoch: 1, Open: true})}
+	for height, writes := range [][]merkle.Write{genesis.Writes, {opened}} {
 		ledgertest.Must(0, record.Observe(&wire.Checkpoint{Height: uint64(height), Roster: 1}, writes))
 	}
 	if _, findings := failed(record.Check()); !strings.Contains(fmt.Sprint(findings), "earlier roster") {
@@ -126,7 +127,7 @@ func TestRecordLetsAnUnopenedChallengeMoveOnlyToALaterRostersKey(t *testing.T) {
 	}
 	for i, epoch := range []uint32{1, 7} { // back to the old key, and then to one that nobody made
 		challenge.KeyEpoch = epoch
-		ledgertest.Must(0, record.Observe(c.At, []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(challenge)}}))
+		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkletree.ValuePrefix + "challenge/sepsis"), Value: wire.Encode(challenge)}}))
 		if _, findings := failed(record.Check()); strings.Count(fmt.Sprint(findings), "the terms of sepsis changed") != i+1 {
 			t.Errorf("a move to key %d gave %s", epoch, findings)
 		}

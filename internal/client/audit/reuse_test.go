@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -39,7 +40,7 @@ func TestRecordTakesChallengesOnTheSameRecordsTogether(t *testing.T) {
 		{"tally/3", changed(c.Tally(2), func(t *wire.Tally) { t.Number, t.Seal, t.Reserved = 3, nil, first.Noise.Budget/2 }), "noise", "more than its privacy budget"},
 	} {
 		record := observed(c)
-		ledgertest.Must(0, record.Observe(c.At, []merkletree.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
+		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: []byte(merkletree.ValuePrefix + test.key), Value: wire.Encode(test.value)}}))
 		checks := record.Check()
 		findings := checks[slices.IndexFunc(checks, func(c audit.Check) bool { return c.Name == test.check })].Findings
 		if (len(findings) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(findings), test.finding) {

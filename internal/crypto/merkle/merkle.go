@@ -19,3 +19,6 @@ type Hash = [32]byte
 type Reader interface {
 	Get(key []byte) ([]byte, error)
 }
+
+// Write sets Key to Value, or deletes it if Value is nil.
+type Write struct{ Key, Value []byte }

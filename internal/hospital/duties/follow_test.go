@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
@@ -28,11 +29,11 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 
 	// stateProof shows a record that owes some tallies, and carries some of those.
 	stateProof := func(signer *identity.Key, height uint64, owed, carried []uint64) *wire.StateProof {
-		state := []merkletree.Write{{Key: []byte("hospital/north"), Value: wire.Encode(&wire.Hospital{Duties: []*wire.Duty{{Panel: "p", Owed: owed}}})}}
+		state := []merkle.Write{{Key: []byte("hospital/north"), Value: wire.Encode(&wire.Hospital{Duties: []*wire.Duty{{Panel: "p", Owed: owed}}})}}
 		shown := [][]byte{state[0].Key}
 		for _, number := range owed {
 			key := fmt.Appendf(nil, "tally/%d", number)
-			state = append(state, merkletree.Write{Key: key, Value: wire.Encode(&wire.Tally{Number: number})})
+			state = append(state, merkle.Write{Key: key, Value: wire.Encode(&wire.Tally{Number: number})})
 			if slices.Contains(carried, number) {
 				shown = append(shown, key)
 			}

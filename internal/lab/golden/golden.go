@@ -19,6 +19,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -88,7 +89,7 @@ func lineOf(at *wire.Checkpoint) []byte {
 
 func stateOf(at *wire.Checkpoint, store *merkletree.Memory) *wire.SnapshotPart {
 	state, records := &wire.SnapshotPart{Checkpoint: at}, store.Values()
-	slices.SortFunc(records, func(a, b merkletree.Write) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(records, func(a, b merkle.Write) int { return bytes.Compare(a.Key, b.Key) })
 	for _, record := range records {
 		state.Keys, state.Values = append(state.Keys, record.Key), append(state.Values, record.Value)
 	}

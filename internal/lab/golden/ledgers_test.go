@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -160,9 +161,9 @@ func viewAfter(at *wire.Checkpoint, store *merkletree.Memory, blocks int, see fu
 // readState fails unless the records have the checkpoint's root.
 func readState(t *testing.T, path string) (*wire.Checkpoint, *merkletree.Memory) {
 	state, store := lt.Must(wire.Decode[wire.SnapshotPart](lt.Must(io.ReadAll(unzipped(t, path))))), new(merkletree.Memory)
-	var records []merkletree.Write
+	var records []merkle.Write
 	for i, key := range state.Keys {
-		records = append(records, merkletree.Write{Key: key, Value: state.Values[i]})
+		records = append(records, merkle.Write{Key: key, Value: state.Values[i]})
 	}
 	root, writes, err := merkletree.New(store).Update(records)
 	if err != nil || !bytes.Equal(root[:], state.Checkpoint.Root) {

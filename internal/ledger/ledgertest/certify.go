@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -75,7 +76,7 @@ func Forge[T any, P wire.Pointer[T]](c *Consortium, key string, change func(P)) 
 // ForgeBytes is [Forge] for a value that need not be a record at all.
 func (c *Consortium) ForgeBytes(key string, change func([]byte) []byte) {
 	tree := merkletree.New(c.Store)
-	root, writes, err := tree.Update([]merkletree.Write{{Key: []byte(key), Value: change(Must(tree.Get([]byte(key))))}})
+	root, writes, err := tree.Update([]merkle.Write{{Key: []byte(key), Value: change(Must(tree.Get([]byte(key))))}})
 	c.Store.Apply(Must(writes, err))
 	c.At = proto.CloneOf(c.At)
 	c.At.Root = root[:]

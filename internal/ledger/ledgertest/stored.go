@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -33,7 +34,7 @@ func Stored(version int, scene string) *Consortium {
 		c.keys[name] = identity.KeyFromSeed(sha256.Sum256([]byte(name)))
 	}
 	for _, pair := range file.Store {
-		c.Store.Apply([]merkletree.Write{{Key: pair[0], Value: pair[1]}})
+		c.Store.Apply([]merkle.Write{{Key: pair[0], Value: pair[1]}})
 	}
 	for _, pair := range file.Blobs {
 		c.Blobs[string(pair[0])] = pair[1]

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -155,8 +155,8 @@ type record struct {
 
 // Changes returns a write for each record that differs from what is stored.
 // An empty record is stored as none. The order is arbitrary, and the tree's root ignores it.
-func (v *View) Changes() []merkletree.Write {
-	var writes []merkletree.Write
+func (v *View) Changes() []merkle.Write {
+	var writes []merkle.Write
 	for key, r := range v.records {
 		var value []byte
 		if r.message != nil {
@@ -168,7 +168,7 @@ func (v *View) Changes() []merkletree.Write {
 		if len(value) == 0 {
 			value = nil
 		}
-		writes = append(writes, merkletree.Write{Key: []byte(key), Value: value})
+		writes = append(writes, merkle.Write{Key: []byte(key), Value: value})
 	}
 	return writes
 }

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -35,7 +35,7 @@ func (e *endorsement) statement() *wire.Statement {
 }
 
 // advance makes the database's present content the latest state, and announces it.
-func (r *Replica) advance(at *wire.Checkpoint, writes []merkletree.Write) error {
+func (r *Replica) advance(at *wire.Checkpoint, writes []merkle.Write) error {
 	snapshot, err := r.DB.Snapshot()
 	if err != nil {
 		return err

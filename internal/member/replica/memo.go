@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 )
 
 const (
@@ -27,7 +26,7 @@ type memo struct {
 }
 
 // newMemo starts with what the state's block has written, which is most of what the next block will read.
-func newMemo(store merkle.Reader, written []merkletree.Write, earlier *memo) *memo {
+func newMemo(store merkle.Reader, written []merkle.Write, earlier *memo) *memo {
 	m := &memo{store: store, values: make(map[string][]byte, len(written)), earlier: earlier}
 	for _, w := range written {
 		m.keep(w.Key, w.Value)

@@ -6,16 +6,17 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 )
 
 func TestAMemoReadsAsItsStoreDoesAndStaysBounded(t *testing.T) {
 	store := new(merkletree.Memory)
 	key := func() []byte { return fmt.Append(nil, rand.N(300)) }
-	draw := func() (writes []merkletree.Write) {
+	draw := func() (writes []merkle.Write) {
 		for range 400 {
 			values := [][]byte{nil, {}, bytes.Repeat(key(), 30_000)}
-			writes = append(writes, merkletree.Write{Key: key(), Value: values[rand.N(len(values))]})
+			writes = append(writes, merkle.Write{Key: key(), Value: values[rand.N(len(values))]})
 		}
 		store.Apply(writes)
 		return writes
@@ -39,10 +40,10 @@ func TestAMemoTakesNothingOutdatedFromEarlierOnes(t *testing.T) {
 	key := func() []byte { return fmt.Append(nil, random.IntN(12)) }
 	memos := make([]*memo, keptMemos)
 	for block := range 300 {
-		var writes []merkletree.Write
+		var writes []merkle.Write
 		for range random.IntN(4) {
 			values := [][]byte{nil, fmt.Append(nil, block), fmt.Append(nil, -block), make([]byte, maxMemoBytes/2+block)}
-			writes = append(writes, merkletree.Write{Key: key(), Value: values[random.IntN(len(values))]})
+			writes = append(writes, merkle.Write{Key: key(), Value: values[random.IntN(len(values))]})
 		}
 		store.Apply(writes)
 		m := newMemo(store, writes, memos[keptMemos-1])

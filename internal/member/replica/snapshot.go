@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -84,7 +84,7 @@ func (r *Replica) Recent(height uint64) *wire.Checkpoint {
 // Restore fills an empty database with the state at a checkpoint that is known to be true, from the parts
 // that next returns. Each node and record is checked against the checkpoint's root before it is written.
 func Restore(db *statedb.DB, at *wire.Checkpoint, next func() (*wire.SnapshotPart, error)) error {
-	err := link.ReadSnapshot(at, next, func(writes []merkletree.Write) error { return db.Commit(at.Height, wire.Encode(at), nil, writes) })
+	err := link.ReadSnapshot(at, next, func(writes []merkle.Write) error { return db.Commit(at.Height, wire.Encode(at), nil, writes) })
 	if err != nil {
 		return err
 	}

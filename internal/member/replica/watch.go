@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
@@ -74,7 +75,7 @@ func (r *Replica) wakeWatchers(from, to uint64) {
 }
 
 // recordKeys returns the keys of the ledger's records among a store's writes.
-func recordKeys(writes []merkletree.Write) (keys []string) {
+func recordKeys(writes []merkle.Write) (keys []string) {
 	for _, w := range writes {
 		if key, ok := bytes.CutPrefix(w.Key, []byte(merkletree.ValuePrefix)); ok {
 			keys = append(keys, string(key))

@@ -24,7 +24,7 @@ import (
 	"github.com/cockroachdb/pebble"
 	"github.com/cockroachdb/pebble/vfs"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 )
 
@@ -94,7 +94,7 @@ func open(fs vfs.FS, dir, copyOf string, mustExist bool) (*DB, error) {
 // Commit applies the writes from [merkletree.Tree.Update], replaces the head, and
 // archives block unless it is nil. The height may stay the same, as it does while
 // a state is restored piece by piece, but may not fall.
-func (db *DB) Commit(height uint64, head, block []byte, storeWrites []merkletree.Write) error {
+func (db *DB) Commit(height uint64, head, block []byte, storeWrites []merkle.Write) error {
 	if last, _, err := db.Head(); err != nil {
 		return err
 	} else if height < last {

@@ -45,7 +45,7 @@ func block(height uint64) []byte { return bytes.Repeat(key(height), 300) }
 func commit(t *testing.T, db *DB, first, last uint64) {
 	t.Helper()
 	for height := first; height <= last; height++ {
-		root, writes, err := merkletree.New(db).Update([]merkletree.Write{
+		root, writes, err := merkletree.New(db).Update([]merkle.Write{
 			{Key: key(height), Value: block(height)}, {Key: key(height / 2)}, {Key: nil, Value: []byte{}},
 		})
 		must(t, err)
@@ -58,9 +58,9 @@ func check(t *testing.T, v view) uint64 {
 	t.Helper()
 	height, head, err := v.Head()
 	must(t, err)
-	var entries []merkletree.Write
+	var entries []merkle.Write
 	must(t, v.Entries(nil, func(key, value []byte) bool {
-		entries = append(entries, merkletree.Write{Key: key, Value: value})
+		entries = append(entries, merkle.Write{Key: key, Value: value})
 		return true
 	}))
 	rebuilt, _, err := merkletree.New(new(merkletree.Memory)).Update(entries)

@@ -15,7 +15,7 @@ const SnapshotPartBytes = 1 << 20
 
 // ReadSnapshot takes the state at a checkpoint that is known to be true, from the parts that next returns after the first.
 // It checks each node and record against the checkpoint's root, and then hands on the writes that store them.
-func ReadSnapshot(at *wire.Checkpoint, next func() (*wire.SnapshotPart, error), store func([]merkletree.Write) error) error {
+func ReadSnapshot(at *wire.Checkpoint, next func() (*wire.SnapshotPart, error), store func([]merkle.Write) error) error {
 	for state := merkletree.NewCopy(merkle.Hash(at.Root)); !state.Done(); {
 		part, err := next()
 		if err != nil {
@@ -36,7 +36,7 @@ func ReadSnapshot(at *wire.Checkpoint, next func() (*wire.SnapshotPart, error), 
 }
 
 // checkPart returns the writes that store a part, and its size as the sender counts it.
-func checkPart(state *merkletree.Copy, part *wire.SnapshotPart) (writes []merkletree.Write, size int, _ error) {
+func checkPart(state *merkletree.Copy, part *wire.SnapshotPart) (writes []merkle.Write, size int, _ error) {
 	if len(part.Keys) != len(part.Values) {
 		return nil, 0, errors.New("the snapshot's keys and values do not pair up")
 	}

@@ -80,32 +80,32 @@ func NewCopy(root merkle.Hash) *Copy {
 }
 
 // AddNode checks the next node from [Tree.Nodes], and returns the write that stores it.
-func (c *Copy) AddNode(node []byte) (Write, error) {
+func (c *Copy) AddNode(node []byte) (merkle.Write, error) {
 	d := trie.Decoder{Rest: node}
 	if !c.hasRoot {
 		root := d.Subtree(d.Kind())
 		if !d.Done() || root.Hash() != c.root {
-			return Write{}, errFalseNode
+			return merkle.Write{}, errFalseNode
 		}
 		c.hasRoot = true
 		c.expect(root, trie.Position{})
 		if root.Kind == trie.Empty {
 			node = nil
 		}
-		return Write{[]byte(NodePrefix), node}, nil
+		return merkle.Write{Key: []byte(NodePrefix), Value: node}, nil
 	}
 	if len(c.expected) == 0 {
-		return Write{}, errFalseNode
+		return merkle.Write{}, errFalseNode
 	}
 	next := c.expected[len(c.expected)-1]
 	c.expected = c.expected[:len(c.expected)-1]
 	children := [2]trie.Subtree{d.Subtree(d.Kind()), d.Subtree(d.Kind())}
 	if !d.Done() || trie.Join(children) != next.Subtree {
-		return Write{}, errFalseNode
+		return merkle.Write{}, errFalseNode
 	}
 	c.expect(children[1], next.at.Child(1))
 	c.expect(children[0], next.at.Child(0))
-	return Write{storeKey(next.at), node}, nil
+	return merkle.Write{Key: storeKey(next.at), Value: node}, nil
 }
 
 func (c *Copy) expect(s trie.Subtree, at trie.Position) {
@@ -125,22 +125,22 @@ func (c *Copy) fingerprint(s trie.Subtree) [8]byte {
 func compareFingerprints(a, b [8]byte) int { return bytes.Compare(a[:], b[:]) }
 
 // AddRecord checks the map's next key and value, and returns the write that stores them.
-func (c *Copy) AddRecord(key, value []byte) (Write, error) {
+func (c *Copy) AddRecord(key, value []byte) (merkle.Write, error) {
 	if !c.hasTrie() || (c.records > 0 && bytes.Compare(key, c.lastKey) <= 0) {
-		return Write{}, errFalseRecord
+		return merkle.Write{}, errFalseRecord
 	}
 	if c.records == 0 {
 		slices.SortFunc(c.leaves, compareFingerprints)
 	}
 	if _, found := slices.BinarySearchFunc(c.leaves, c.fingerprint(trie.NewLeaf(sha256.Sum256(key), value)), compareFingerprints); !found {
-		return Write{}, errFalseRecord
+		return merkle.Write{}, errFalseRecord
 	}
 	c.records++
 	c.lastKey = append(c.lastKey[:0], key...)
 	if value == nil {
 		value = []byte{} // nil would delete it
 	}
-	return Write{valueKey(key), value}, nil
+	return merkle.Write{Key: valueKey(key), Value: value}, nil
 }
 
 func (c *Copy) hasTrie() bool { return c.hasRoot && len(c.expected) == 0 }

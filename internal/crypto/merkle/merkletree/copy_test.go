@@ -16,13 +16,13 @@ type transfer struct {
 	root    merkle.Hash
 	store   *Memory
 	nodes   [][]byte
-	records []Write
+	records []merkle.Write
 }
 
 func newTransfer(t *testing.T, keys int) transfer {
 	x := transfer{store: new(Memory)}
 	for i := range keys {
-		x.records = append(x.records, Write{fmt.Appendf(nil, "key%04d", i), bytes.Repeat([]byte{byte(i)}, i%5)})
+		x.records = append(x.records, merkle.Write{Key: fmt.Appendf(nil, "key%04d", i), Value: bytes.Repeat([]byte{byte(i)}, i%5)})
 	}
 	root, writes, err := New(x.store).Update(x.records)
 	x.root = root
@@ -39,9 +39,9 @@ func newTransfer(t *testing.T, keys int) transfer {
 // receive returns what was stored before the first error, and whether the copy was complete.
 func (x transfer) receive() (*Memory, bool) {
 	store, c := new(Memory), NewCopy(x.root)
-	keep := func(w Write, err error) bool {
+	keep := func(w merkle.Write, err error) bool {
 		if err == nil {
-			store.Apply([]Write{w})
+			store.Apply([]merkle.Write{w})
 		}
 		return err == nil
 	}
@@ -96,7 +96,7 @@ func TestALyingSourceCompletesNoCopyAndStoresNoFalseRecord(t *testing.T) {
 		if left := d.Subtree(d.Kind()); i > 0 && left.Kind == trie.Leaf {
 			refused("a leaf that is hidden with its record", func(x *transfer) {
 				x.nodes[i] = append(trie.Subtree{Kind: trie.Inner, Digest: left.Hash()}.Append(nil), d.Rest...)
-				x.records = slices.DeleteFunc(x.records, func(r Write) bool { return byPath([]Write{r})[0].path == left.Path })
+				x.records = slices.DeleteFunc(x.records, func(r merkle.Write) bool { return byPath([]merkle.Write{r})[0].path == left.Path })
 			})
 		}
 	}

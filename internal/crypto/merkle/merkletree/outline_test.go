@@ -41,7 +41,7 @@ func TestAFilledOutlineIsTheProof(t *testing.T) {
 
 func TestAnyChangedByteOfAnOutlineFails(t *testing.T) {
 	store, _ := filled(t, 6)
-	root := apply(t, store, []Write{{Key: key(1), Value: []byte("one")}, {Key: key(2), Value: []byte("two")}})
+	root := apply(t, store, []merkle.Write{{Key: key(1), Value: []byte("one")}, {Key: key(2), Value: []byte("two")}})
 	encoded, _ := New(store).Outline([][]byte{key(1), key(2)}, func(string) bool { return true })
 	for i := range encoded {
 		for change := 1; change < 256; change++ {

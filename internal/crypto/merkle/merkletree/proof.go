@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/trie"
 )
 
@@ -17,7 +18,7 @@ func (t *Tree) Outline(keys [][]byte, withholds func(key string) bool) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	wanted := make([]Write, len(keys))
+	wanted := make([]merkle.Write, len(keys))
 	for i, key := range keys {
 		wanted[i].Key = key
 	}

@@ -47,7 +47,7 @@ func (m *Memory) Get(key []byte) ([]byte, error) {
 }
 
 // Apply makes all the writes at once, keeping copies of their values.
-func (m *Memory) Apply(writes []Write) {
+func (m *Memory) Apply(writes []merkle.Write) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.entries == nil {
@@ -63,12 +63,12 @@ func (m *Memory) Apply(writes []Write) {
 }
 
 // Values returns the map that a [Tree] on this store holds, in no order. The values are shared, and must not be changed.
-func (m *Memory) Values() (values []Write) {
+func (m *Memory) Values() (values []merkle.Write) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for stored, value := range m.entries {
 		if key, isValue := strings.CutPrefix(stored, ValuePrefix); isValue {
-			values = append(values, Write{[]byte(key), value})
+			values = append(values, merkle.Write{Key: []byte(key), Value: value})
 		}
 	}
 	return values

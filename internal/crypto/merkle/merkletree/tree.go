@@ -18,9 +18,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/trie"
 )
 
-// Write sets Key to Value, or deletes it if Value is nil.
-type Write struct{ Key, Value []byte }
-
 // Every key that a tree puts in its store starts with one of these.
 const (
 	// ValuePrefix is followed by a key of the map, so that a store with ordered
@@ -48,7 +45,7 @@ func (t *Tree) Root() (merkle.Hash, error) {
 // Update returns the root that the map has after writes, and the writes that
 // bring the store to that state. Of several writes to one key, the last counts.
 // The store's writes share their values with the given ones.
-func (t *Tree) Update(writes []Write) (root merkle.Hash, storeWrites []Write, err error) {
+func (t *Tree) Update(writes []merkle.Write) (root merkle.Hash, storeWrites []merkle.Write, err error) {
 	old, err := t.root()
 	if err != nil {
 		return merkle.Hash{}, nil, err
@@ -56,7 +53,7 @@ func (t *Tree) Update(writes []Write) (root merkle.Hash, storeWrites []Write, er
 	u := updater{tree: t}
 	changes := byPath(writes)
 	for _, c := range changes {
-		u.writes = append(u.writes, Write{valueKey(c.Key), c.Value})
+		u.writes = append(u.writes, merkle.Write{Key: valueKey(c.Key), Value: c.Value})
 	}
 	updated, err := u.update(old, trie.Position{}, changes)
 	switch {
@@ -64,16 +61,16 @@ func (t *Tree) Update(writes []Write) (root merkle.Hash, storeWrites []Write, er
 		return merkle.Hash{}, nil, err
 	case updated == old:
 	case updated.Kind == trie.Empty:
-		u.writes = append(u.writes, Write{Key: []byte(NodePrefix)})
+		u.writes = append(u.writes, merkle.Write{Key: []byte(NodePrefix)})
 	default:
-		u.writes = append(u.writes, Write{[]byte(NodePrefix), updated.Append(nil)})
+		u.writes = append(u.writes, merkle.Write{Key: []byte(NodePrefix), Value: updated.Append(nil)})
 	}
 	return updated.Hash(), u.writes, nil
 }
 
 type updater struct {
 	tree   *Tree
-	writes []Write
+	writes []merkle.Write
 }
 
 // update applies changes, which all lie under at, to the subtree old.
@@ -103,9 +100,9 @@ func (u *updater) update(old trie.Subtree, at trie.Position, changes []entry) (t
 	switch {
 	case updated == old:
 	case updated.Kind == trie.Inner:
-		u.writes = append(u.writes, Write{storeKey(at), encodeNode(children)})
+		u.writes = append(u.writes, merkle.Write{Key: storeKey(at), Value: encodeNode(children)})
 	case old.Kind == trie.Inner:
-		u.writes = append(u.writes, Write{Key: storeKey(at)})
+		u.writes = append(u.writes, merkle.Write{Key: storeKey(at)})
 	}
 	return updated, nil
 }
@@ -145,12 +142,12 @@ func valueKey(key []byte) []byte { return append([]byte(ValuePrefix), key...) }
 
 // An entry is a key that is being written or proved, with its path in the trie.
 type entry struct {
-	Write
+	merkle.Write
 	path merkle.Hash
 }
 
 // byPath orders writes as the trie does, keeping the last for each key.
-func byPath(writes []Write) []entry {
+func byPath(writes []merkle.Write) []entry {
 	entries := make([]entry, 0, len(writes))
 	for _, w := range slices.Backward(writes) {
 		entries = append(entries, entry{w, sha256.Sum256(w.Key)})

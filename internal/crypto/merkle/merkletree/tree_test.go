@@ -31,7 +31,7 @@ func naiveRoot(state map[string][]byte, depth int) merkle.Hash {
 	return sha256.Sum256(slices.Concat([]byte{2}, left[:], right[:]))
 }
 
-func apply(t rapid.TB, store *Memory, writes []Write) merkle.Hash {
+func apply(t rapid.TB, store *Memory, writes []merkle.Write) merkle.Hash {
 	t.Helper()
 	root, storeWrites, err := New(store).Update(writes)
 	if err != nil {
@@ -52,9 +52,9 @@ func key(i int) []byte { return fmt.Appendf(nil, "key %d", i) }
 
 // filled returns a store in which keys 0 to n-1 hold their own names.
 func filled(t rapid.TB, n int) (*Memory, merkle.Hash) {
-	var writes []Write
+	var writes []merkle.Write
 	for i := range n {
-		writes = append(writes, Write{key(i), key(i)})
+		writes = append(writes, merkle.Write{Key: key(i), Value: key(i)})
 	}
 	store := new(Memory)
 	return store, apply(t, store, writes)
@@ -67,7 +67,9 @@ func TestAgainstNaiveTwin(t *testing.T) {
 	const universe = 40
 	keys := rapid.Map(rapid.IntRange(0, universe-1), key)
 	values := rapid.SampledFrom([][]byte{nil, nil, {}, {0}, []byte("a"), bytes.Repeat([]byte("b"), 200)})
-	write := rapid.Custom(func(t *rapid.T) Write { return Write{keys.Draw(t, "key"), values.Draw(t, "value")} })
+	write := rapid.Custom(func(t *rapid.T) merkle.Write {
+		return merkle.Write{Key: keys.Draw(t, "key"), Value: values.Draw(t, "value")}
+	})
 
 	rapid.Check(t, func(t *rapid.T) {
 		store, twin := new(Memory), map[string][]byte{}
@@ -103,9 +105,9 @@ func TestAgainstNaiveTwin(t *testing.T) {
 		}
 
 		// History leaves no trace: not in the root, and not as litter in the store.
-		var all []Write
+		var all []merkle.Write
 		for k, v := range twin {
-			all = append(all, Write{[]byte(k), v})
+			all = append(all, merkle.Write{Key: []byte(k), Value: v})
 		}
 		fresh := new(Memory)
 		apply(t, fresh, all)
@@ -133,7 +135,7 @@ func TestDamagedStoreIsNoticed(t *testing.T) {
 		}
 		for _, damage := range damages {
 			damaged := store.Clone()
-			damaged.Apply([]Write{{[]byte(name), damage}})
+			damaged.Apply([]merkle.Write{{Key: []byte(name), Value: damage}})
 			if _, err := New(damaged).Prove(all); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("with %x under %x: %v", damage, name, err)
 			}
@@ -144,9 +146,9 @@ func TestDamagedStoreIsNoticed(t *testing.T) {
 func Example() {
 	var store Memory
 	tree := New(&store)
-	root, writes, _ := tree.Update([]Write{
-		{[]byte("quota/red"), []byte("19")},
-		{[]byte("quota/blue"), []byte("3")},
+	root, writes, _ := tree.Update([]merkle.Write{
+		{Key: []byte("quota/red"), Value: []byte("19")},
+		{Key: []byte("quota/blue"), Value: []byte("3")},
 	})
 	store.Apply(writes)
 

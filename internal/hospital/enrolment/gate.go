@@ -92,6 +92,9 @@ func (k *Keeper) setSeats() {
 		seat, err := k.admit(l, *k.found[l.Panel], all)
 		if err == nil {
 			allowed[l.Panel] = seat
+			if k.refusals[l.Panel] != "" {
+				k.log.Info(Ready, "panel", l.Panel, "revision", seat.Form.Enrolment.GetRevision())
+			}
 			continue
 		}
 		refusals[l.Panel] = err.Error()
@@ -102,6 +105,12 @@ func (k *Keeper) setSeats() {
 	}
 	k.refusals = refusals
 	k.Seats.Set(allowed)
+}
+
+func (k *Keeper) refuses(panel string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.refusals[panel] != ""
 }
 
 func (k *Keeper) refusesAny() bool {

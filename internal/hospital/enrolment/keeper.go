@@ -222,14 +222,21 @@ func (k *Keeper) settle(ctx context.Context) bool {
 		return false
 	}
 	delete(k.said, "ledger")
-	settled := mistake == nil
+	return k.sayStandings(standings) && mistake == nil
+}
+
+// sayStandings logs what has changed for each set, and reports whether no survey need follow.
+func (k *Keeper) sayStandings(standings []*standing) (settled bool) {
+	settled = true
 	for _, st := range standings {
 		if st.enrolment != nil && st.Path != "" && !st.Retired && !bytes.Equal(wire.Encode(st.Policy), wire.Encode(st.consent.GetPolicy())) {
 			k.say(slog.LevelWarn, "policy in "+st.Panel, "the ledger has another policy than the settings, and allows no more than its own; "+
 				`if the settings are right, run "tallyboard hospital enrol", which lifts an approval only for require_approval = false`, "panel", st.Panel)
 		}
 		if st.problem == nil {
-			k.say(slog.LevelInfo, st.Panel, Ready, "panel", st.Panel, "revision", st.enrolment.Revision)
+			if !k.refuses(st.Panel) { // or the gate has said why, and says when that is over
+				k.say(slog.LevelInfo, st.Panel, Ready, "panel", st.Panel, "revision", st.enrolment.Revision)
+			}
 			continue
 		}
 		k.say(slog.LevelWarn, st.Panel, "not reporting", "panel", st.Panel, "reason", st.problem)
@@ -238,7 +245,7 @@ func (k *Keeper) settle(ctx context.Context) bool {
 	return settled
 }
 
-// Ready is what a node logs for each set, once it has read the enrolled records.
+// Ready is what a node logs for each set, once it has read the enrolled records and nothing rules them out.
 const Ready = "enrolled and ready to report"
 
 func (k *Keeper) publish(standings []*standing) {

@@ -77,6 +77,26 @@ func TestAFirstReportWaitsForASurveyUnderANewRequirement(t *testing.T) {
 	}
 }
 
+func TestTheLogCallsASetReadyOnlyWhileItCanReport(t *testing.T) {
+	const table = "[[challenge]]\nname = 'sepsis'\nrecords = 'r'\n"
+	path := ht.WriteFile(t, "hospital.toml", strings.Replace(northTop, "allow_exact_counts = true\n", "", 1)+table)
+	k, log := keeperOf(t, lt.Must(settings.ReadConfig(path))), new(strings.Builder)
+	k.log = slog.New(slog.NewTextHandler(log, nil))
+	standings := []*standing{{Listing: k.listed[0], set: &recordset.Set{Spec: ht.Spec("sepsis")}, enrolment: new(wire.Enrolment)}}
+	k.publish(standings)
+	k.sayStandings(standings)
+	if said := log.String(); !strings.Contains(said, "not reporting") || strings.Contains(said, Ready) {
+		t.Errorf("of a set that is ruled out, it says %s", said)
+	}
+
+	log.Reset()
+	ht.WantError(t, os.WriteFile(path, []byte(northTop+table), 0o600), "")
+	lt.Must(k.readSettings())
+	if seats, _ := k.Seats.Get(); len(seats) != 1 || !strings.Contains(log.String(), Ready) {
+		t.Errorf("once the set is allowed, it has %d seats and says %s", len(seats), log)
+	}
+}
+
 func TestATeamThatJoinedWhileApprovalWasLiftedIsNoticed(t *testing.T) {
 	r, panel := keeperOf(t, new(settings.Config)).registrar, form.TestPanel("sepsis")
 	check := func(required bool) error {

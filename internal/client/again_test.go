@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -98,21 +100,29 @@ func withFinalOfMoreBins() *lt.Consortium {
 func TestAModelIsFoundByItsScoresBinsAfterASetAsideANewKeyOrAnUpgrade(t *testing.T) {
 	t.Parallel()
 	// tallyOf is 0 for a refusal.
-	tallyOf := func(c *lt.Consortium, key string, bins *wire.Bins) uint64 {
-		status, err := answeredBy(t, c, nil, withholdingOn(c)).Send(t.Context(), c.Key(key), "sepsis", []byte("model"), bins, "")
+	tallyOf := func(members *withholding, name string, bins *wire.Bins) uint64 {
+		var (
+			team *client.Client
+			key  *identity.Key
+		)
+		members.alone(func() { team, key = answeredBy(t, members.c, nil, members), members.c.Key(name) })
+		status, err := team.Send(t.Context(), key, "sepsis", []byte("model"), bins, "")
 		if err != nil {
 			return 0
 		}
 		return status.Tally
 	}
 	c := withFinalOfMoreBins()
-	got := []uint64{tallyOf(c, "ada", ownFinalBins(0.11)), tallyOf(c, "ada", ownFinalBins(0.13)), tallyOf(c, "ada", scoresBins(c))}
-	c.Pass(lt.SetAsideMotion(c.Tally(2).Id, wire.Grounds(1)))
-	c.Pass(lt.RevocationMotion(c.Key("ada").Public(), c.Key("successor").Public()))
-	got = append(got, tallyOf(c, "successor", scoresBins(c)), tallyOf(c, "ada", scoresBins(c)), tallyOf(c, "bob", scoresBins(c)))
+	members, shown := withholdingOn(c), scoresBins(c)
+	got := []uint64{tallyOf(members, "ada", ownFinalBins(0.11)), tallyOf(members, "ada", ownFinalBins(0.13)), tallyOf(members, "ada", shown)}
+	members.alone(func() {
+		c.Pass(lt.SetAsideMotion(c.Tally(2).Id, wire.Grounds(1)))
+		c.Pass(lt.RevocationMotion(c.Key("ada").Public(), c.Key("successor").Public()))
+	})
+	got = append(got, tallyOf(members, "successor", shown), tallyOf(members, "ada", shown), tallyOf(members, "bob", shown))
 	for _, version := range []int{2, 3} {
 		c := lt.Stored(version, "final-bins").Migrate()
-		got = append(got, tallyOf(c, "ada", scoresBins(c)))
+		got = append(got, tallyOf(withholdingOn(c), "ada", scoresBins(c)))
 	}
 	if want := []uint64{1, 2, 2, 1, 0, 3, 2, 2}; !slices.Equal(got, want) {
 		t.Errorf("the submissions are %v, and not %v", got, want)

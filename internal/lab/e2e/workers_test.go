@@ -218,11 +218,12 @@ func writePictures(k *task) func(h int, folder string) (bool, error) {
 // See journal/2027-01-08-workers.md.
 var timeWorkers = flag.Bool("workers", false, "time scores with one machine at each large hospital, and with four")
 
-// enlarge gives the first two hospitals so many records, since one alone would hold too much of the cohort.
+// enlarge gives the first two hospitals so many records, and the third half as many, without which either could read the other's result.
 func (k *task) enlarge(records int) *task {
 	random := rand.New(rand.NewPCG(1, 2))
-	for h, many := range k.sets[:2] {
-		for i, few := many.Len(), many.Len(); i < records; i++ {
+	for h, size := range []int{records, records, records / 2} {
+		many := k.sets[h]
+		for i, few := many.Len(), many.Len(); i < size; i++ {
 			from := random.IntN(few)
 			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(from)...), append(many.Labels, many.Labels[from]), append(many.IDs, fmt.Sprint(k.file.Name, "-more-", h, "-", i))
 		}

@@ -66,12 +66,6 @@ func (t *Scored) Curves() *Curves {
 	return curves
 }
 
-// IsBelow reports whether all of a figure's interval is below some value.
-func (t *Scored) IsBelow(name string, value float64) bool {
-	ends, found := t.rough.Intervals[name]
-	return found && ends[1] < value
-}
-
 // Kinds returns the tables without their counts.
 func (tables Tables) Kinds() []target.Table {
 	kinds := make([]target.Table, len(tables))

@@ -32,7 +32,7 @@ const maxProvedBytes = 32 << 20
 type Limits int
 
 // AnySize are the limits themselves.
-const AnySize, medium, Small Limits = 1, 4, 16
+const AnySize, Small Limits = 1, 16
 
 // Of returns that part of a limit.
 func (l Limits) Of(most int) int { return most / int(l) }

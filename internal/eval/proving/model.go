@@ -90,11 +90,6 @@ func SmallModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model,
 	return modelOf(Small, spec, t, file)
 }
 
-// MediumModelOf is [SmallModelOf] within a quarter of the limits.
-func MediumModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
-	return modelOf(medium, spec, t, file)
-}
-
 // costLeeway is how many times the challenge's limit a saved model may cost. A program with a lower estimate may have saved it,
 // and its reports and receipts would otherwise be refused for good.
 const costLeeway = 2

@@ -10,12 +10,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
@@ -144,4 +146,13 @@ func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
 	if min(nearest[0], nearest[1]) < 0.9 {
 		t.Errorf("the gaps reached only %v of their bounds", nearest)
 	}
+}
+
+// score returns what would be published of some answers: each table, and the figures of the whole.
+func score(layout counts.Layout, rows []int, a answers) (metrics.Tables, *metrics.Metrics, error) {
+	counted, err := layout.Count(rows, a.classes, a.risks)
+	if err != nil {
+		return nil, nil, err
+	}
+	return figuresOf(layout, counted)
 }

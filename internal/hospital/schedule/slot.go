@@ -82,9 +82,6 @@ func NewProofSlot(length time.Duration) *Slot {
 	return s
 }
 
-// Rewind gives back time for work that must be done again.
-func (s *Slot) Rewind(d time.Duration) { s.used = max(s.used-d, 0) }
-
 // Run is [RunSlot] in what is left of the slot.
 func (s *Slot) Run(ctx context.Context, work func() error, advance Clock) error {
 	ctx, fail := context.WithCancelCause(ctx)

@@ -27,26 +27,3 @@ func (c *Circuit) FilterTerms() (n int) {
 	}
 	return n
 }
-
-// writtenOut returns the constraints, with the filters' terms in them.
-func (c *Circuit) writtenOut() []Sum {
-	sums := make([]Sum, len(c.Constraints))
-	for n, s := range c.Constraints {
-		sums[n] = Sum{}.PlusSum(1, s)
-	}
-	for _, f := range c.Filters {
-		for _, window := range f.Windows {
-			for j, row := range f.Rows {
-				s := &sums[window.First+j*f.Step]
-				for i, v := range window.Operands {
-					if o := c.Operands[v]; o.IsGate {
-						s.Products = append(s.Products, Product{int(o.Number), row[i]})
-					} else {
-						*s = s.Plus(row[i], Wire(o.Number))
-					}
-				}
-			}
-		}
-	}
-	return sums
-}

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit/circuittest"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/intmodeltest"
 )
@@ -66,7 +67,7 @@ func assigned(t failer, m *intmodel.Model, p *circuit.Program, assign func([]int
 	}
 	assign(record, wires)
 	asAssigned := slices.Clone(wires)
-	if err := p.Check(wires); err != nil {
+	if err := circuittest.Check(p.Circuit, wires); err != nil {
 		t.Fatalf("%v: %v", record, err)
 	}
 	for _, w := range p.Assigned {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit/circuittest"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/intmodeltest"
@@ -129,7 +130,7 @@ func checkRecord(t *testing.T, p *prover, c *chunk, k, i int, delta *group.Scala
 		wires[circuit.Feature(f)] = int64(features[f]) - int64(limits.Min)
 	}
 	m.Program.Assigner()(features, wires)
-	must(0, m.Program.Check(wires))
+	must(0, circuittest.Check(m.Program.Circuit, wires))
 	for b := range record.Bits {
 		record.Bits[b] = scalars.FromInt(int64(c.bits[b/64*p.Run+i] >> (b % 64) & 1))
 	}

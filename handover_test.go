@@ -9,12 +9,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 )
 
 // The first run is killed after a call, and so never closes its team.
 func TestTheNextRunTakesNoWordFromMembersWhoHaveHandedOver(t *testing.T) {
 	c, path := lt.New(4), filepath.Join(t.TempDir(), "trust.json")
-	must(0, c.Trust.Write(path))
+	must(0, identityfile.WriteTrust(c.Trust, path))
 	old := c.Clone()
 	c.Change(c.Replacement(3, 4))
 	for old.At.Height <= c.At.Height {

@@ -114,7 +114,7 @@ func TestATeamsProgramIsSmallAndBuildsForEverySystem(t *testing.T) {
 func TestCheckingAReceiptImportsNeitherRulesNorProvers(t *testing.T) {
 	const inside = module + "internal/"
 	barred := map[string][]string{
-		inside + "verify/...":   {inside + "ledger", inside + "eval/quantize", inside + "eval/proving/admission", inside + "crypto/merkle/merkletree"},
+		inside + "verify/...":   {inside + "ledger", inside + "eval/quantize", inside + "eval/proving/admission", inside + "crypto/merkle/merkletree", inside + "host/durable"},
 		module + "cmd/verifier": {inside + "ledger"},
 	}
 	for checker, packages := range barred {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -57,7 +58,7 @@ func TestAFailedAuditHasItsErrorBesideItsResult(t *testing.T) {
 	go server.ServeTLS(listener, "", "")
 	defer server.Close()
 	dir := t.TempDir()
-	if err := trust.Write(filepath.Join(dir, "trust.json")); err != nil {
+	if err := identityfile.WriteTrust(trust, filepath.Join(dir, "trust.json")); err != nil {
 		t.Fatal(err)
 	}
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
@@ -21,7 +22,7 @@ func TestWhatWasSeenIsKeptBeforeAResultOrElseThereIsAWarning(t *testing.T) {
 	dir, trust := t.TempDir(), lt.New(1).Trust
 	t.Setenv(client.StateVariable, dir)
 	remote := &Remote{TrustFile: filepath.Join(dir, "trust.json")}
-	if err := trust.Write(remote.TrustFile); err != nil {
+	if err := identityfile.WriteTrust(trust, remote.TrustFile); err != nil {
 		t.Fatal(err)
 	}
 	var notes strings.Builder

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 )
 
 // StateVariable names the folder in which a team's programs keep what they have seen of each ledger.
@@ -29,7 +30,7 @@ func (c *Client) Keep() error {
 	}
 	defer lock.Close()
 	if kept, err := c.trust.Resume(keptTrust(dir, c.trust)); err == nil && kept.Epoch() < c.Trust().Epoch() {
-		if err := c.Trust().Write(keptTrust(dir, c.trust)); err != nil {
+		if err := identityfile.WriteTrust(c.Trust(), keptTrust(dir, c.trust)); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@
 //	challenge  an organiser's file, which becomes a challenge's terms
 //	jobfile    a team's file for a training job
 //	records    a hospital's test set, from CSV, Parquet, npz or a folder of images
-//	bundle     a patient as named inputs, in the form that a sandbox reads
+//	bundle     a patient as named inputs with masks to draw, and the file that a sandbox reads
 //
 // The way of a model:
 //

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 )
 
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails, or the ledger forks or outgrows it:
@@ -29,7 +30,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	for _, apply := range with {
 		apply(&o)
 	}
-	lock, err := version.LockFolder(cfg.Data, version.HospitalData)
+	lock, err := datafolder.Lock(cfg.Data, version.HospitalData)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -46,7 +47,7 @@ func RunWorker(ctx context.Context, cfg *Config, card *wire.Card, address string
 	key, err := identity.ReadKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		key = identity.NewKey()
-		err = key.Write(path)
+		err = identityfile.WriteKey(key, path)
 	}
 	if err != nil {
 		return err

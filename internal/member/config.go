@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 )
 
 // Config is a member's settings file. Paths in it are relative to the file.
@@ -128,7 +129,7 @@ func (c *Config) readIdentity() (*identity.Key, *identity.Trust, error) {
 // lockFolder makes the data folder if there is none, and keeps other processes out of it. It leaves the mark of its version as it is.
 func (c *Config) lockFolder() (io.Closer, error) {
 	original.Use(c.Key) // it may vote from now on, so no later "member init" may found
-	if err := version.CheckFolder(c.Data, version.MemberData); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := datafolder.Check(c.Data, version.MemberData); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return durable.Lock(c.Data)

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
@@ -48,7 +49,7 @@ func Found(c *Config) error {
 	if witness.KnowsOfVotes() {
 		return errors.New(`this member has voted, so the consortium has been founded; start the member with "tallyboard member run"`)
 	}
-	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
+	if err := datafolder.Mark(c.Data, version.MemberData); err != nil {
 		return err
 	}
 	return recovery.Found(c.Data)
@@ -96,7 +97,7 @@ func Backup(ctx context.Context, c *Config, to string, withoutArchive bool) (*ba
 	if _, err := os.Stat(source.Database); err != nil {
 		return nil, fmt.Errorf("finding the ledger; run this on the member's machine, as its user: %w", err)
 	}
-	if err := version.CheckFolder(c.Data, version.MemberData); err != nil {
+	if err := datafolder.Check(c.Data, version.MemberData); err != nil {
 		return nil, err
 	}
 	l, err := c.dialSelf(key, trust)

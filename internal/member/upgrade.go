@@ -13,18 +13,19 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 )
 
 // openLedger returns a database on which this program can run the next block. One under earlier rules is upgraded instead, and the member then starts again.
 func (m *member) openLedger(trust *identity.Trust) (*statedb.DB, error) {
 	dir := m.config.Data
 	// An earlier program's folder is not opened, or marked, until the upgrade is sure to go ahead.
-	if trust.Genesis.Rules < version.Rules && !version.IsMarked(dir, version.MemberData) {
+	if trust.Genesis.Rules < version.Rules && !datafolder.IsMarked(dir, version.MemberData) {
 		if err := m.upgrade(trust); err != nil {
 			return nil, err
 		}
 	}
-	if err := version.MarkFolder(dir, version.MemberData); err != nil {
+	if err := datafolder.Mark(dir, version.MemberData); err != nil {
 		return nil, err
 	}
 	db, err := recovery.OpenLedger(dir)

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -103,7 +104,7 @@ func TestKey(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.key")
 	expect(t, Key(path), Fail, "keygen")
 	expect(t, Key(write(t, 0o600)), Fail, "not an identity key")
-	if err := identity.NewKey().Write(path); err != nil {
+	if err := identityfile.WriteKey(identity.NewKey(), path); err != nil {
 		t.Fatal(err)
 	}
 	expect(t, Key(path), OK, "fingerprint")

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/invitation"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -142,7 +143,7 @@ Put a code of several lines in quotes, or give - to read it from the standard in
 			return cli.SetupError{Err: err}
 		}
 		folder := filepath.Dir(*files.Config)
-		files.Key, files.Trust = identity.KeyPath(folder, name), filepath.Join(folder, "trust.json")
+		files.Key, files.Trust = identityfile.KeyPath(folder, name), filepath.Join(folder, "trust.json")
 		d, err := settings(name)
 		if err != nil {
 			return err
@@ -191,7 +192,7 @@ func saveIdentity(files *cli.NodeFiles, name string, trust *identity.Trust, isNe
 	}
 	kept, err := identity.ReadTrust(files.Trust)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = trust.Write(files.Trust)
+		err = identityfile.WriteTrust(trust, files.Trust)
 	} else if err == nil && !bytes.Equal(kept.ID, trust.ID) {
 		err = fmt.Errorf("%s is the trust file of another consortium; use a folder for each", files.Trust)
 	}
@@ -199,7 +200,7 @@ func saveIdentity(files *cli.NodeFiles, name string, trust *identity.Trust, isNe
 		return err
 	}
 	key := identity.NewKey()
-	return key.WriteUnlessKept(folder, key.Card(name))
+	return identityfile.WriteUnlessKept(key, folder, key.Card(name))
 }
 
 // writeUnlessKept never replaces settings, which their operator may have edited.

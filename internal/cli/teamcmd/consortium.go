@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -46,7 +47,7 @@ func (a *app) consortiumCreate() *cobra.Command {
 			if err := cli.CheckNew(out); err != nil {
 				return err
 			}
-			if err := trust.Write(out); err != nil {
+			if err := identityfile.WriteTrust(trust, out); err != nil {
 				return err
 			}
 			a.WarnOfWeakness(len(cards))
@@ -210,7 +211,7 @@ checks every receipt for ever, but leads to the present members only while one t
 		if _, err := c.Consortium(ctx); err != nil {
 			return err
 		}
-		if err := c.Trust().Write(r.TrustFile); err != nil {
+		if err := identityfile.WriteTrust(c.Trust(), r.TrustFile); err != nil {
 			return err
 		}
 		founding := foundingOf(c.Trust())

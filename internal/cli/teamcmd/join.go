@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/invitation"
 )
 
@@ -124,9 +125,9 @@ func (j *joined) saveFiles(trust *identity.Trust, pin []byte) error {
 		return nil
 	}
 	folder := filepath.Dir(j.Trust)
-	j.Key = identity.KeyPath(folder, j.Team)
+	j.Key = identityfile.KeyPath(folder, j.Team)
 	key := identity.NewKey()
-	return key.WriteUnlessKept(folder, key.TeamCard(j.Team))
+	return identityfile.WriteUnlessKept(key, folder, key.TeamCard(j.Team))
 }
 
 // saveTrust also chooses the profile's name.
@@ -148,7 +149,7 @@ func (j *joined) saveTrust(file *profile.File, trust *identity.Trust, pin []byte
 	}
 	// Each pin has a file of its own, so that no code changes the addresses that another profile uses.
 	j.Trust = filepath.Join(folder, "trust-"+identity.Fingerprint(pin)+".json")
-	return trust.Write(j.Trust)
+	return identityfile.WriteTrust(trust, j.Trust)
 }
 
 // isForAnother reports whether a profile has the trust file of another consortium.

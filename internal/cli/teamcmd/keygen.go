@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -49,11 +50,11 @@ func (a *app) keygenFor(party, next string, cardOf func(key *identity.Key, name 
 			if err != nil {
 				return err
 			}
-			if err := key.WriteWithCard(dir, card); err != nil {
+			if err := identityfile.WriteWithCard(key, dir, card); err != nil {
 				return err
 			}
 			if party == "member" { // which lets its first "member init" found the consortium
-				if err := original.MarkUnused(identity.KeyPath(dir, name)); err != nil {
+				if err := original.MarkUnused(identityfile.KeyPath(dir, name)); err != nil {
 					return err
 				}
 			}
@@ -61,7 +62,7 @@ func (a *app) keygenFor(party, next string, cardOf func(key *identity.Key, name 
 				Key         string `json:"key"`
 				Card        string `json:"card"`
 				Fingerprint string `json:"fingerprint"`
-			}{identity.KeyPath(dir, name), identity.CardPath(dir, name), identity.Fingerprint(card.Key)}
+			}{identityfile.KeyPath(dir, name), identityfile.CardPath(dir, name), identity.Fingerprint(card.Key)}
 			defer a.Note("%s", next)
 			return a.Print(made, func(w io.Writer) {
 				fmt.Fprintf(w, "key\t%s (secret; back it up)\ncard\t%s (public)\nfingerprint\t%s\n", made.Key, made.Card, made.Fingerprint)

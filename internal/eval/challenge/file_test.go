@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ var organiser = identity.NewKey()
 func read(t *testing.T, text string) (*wire.ChallengeSpec, error) {
 	t.Helper()
 	dir := t.TempDir()
-	if err := organiser.WriteWithCard(dir, organiser.Card("organiser")); err != nil {
+	if err := identityfile.WriteWithCard(organiser, dir, organiser.Card("organiser")); err != nil {
 		t.Fatal(err)
 	}
 	path := filepath.Join(dir, "challenge.toml")

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -30,7 +31,7 @@ func TestTheDispatcherCallsBackAReportThatWaitsOnItsLine(t *testing.T) {
 func wantOneRecall(t *testing.T, earlier, later []int) {
 	folder := t.TempDir()
 	cfg := &settings.Config{Name: "riverside", Key: filepath.Join(folder, "key"), Trust: filepath.Join(folder, "trust"), Data: t.TempDir()}
-	ht.WantError(t, errors.Join(ht.Key.Write(cfg.Key), lt.Found(4, 3).Trust.Write(cfg.Trust)), "")
+	ht.WantError(t, errors.Join(identityfile.WriteKey(ht.Key, cfg.Key), identityfile.WriteTrust(lt.Found(4, 3).Trust, cfg.Trust)), "")
 	s := lt.Must(site.Open(cfg))
 	defer s.Close()
 	set := &recordset.Set{Spec: &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: 1}}, Records: new(records.Set)}

@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -67,7 +68,7 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 			go link.NewServer(members.Member(id), answering(shares[id], &asked), slog.New(slog.DiscardHandler)).ServeTLS(listener, "", "")
 		}
 	}
-	unwritten := errors.Join(ht.Key.Write(cfg.Key), members.Trust.Write(cfg.Trust))
+	unwritten := errors.Join(identityfile.WriteKey(ht.Key, cfg.Key), identityfile.WriteTrust(members.Trust, cfg.Trust))
 	s, err := site.Open(cfg)
 	if err != nil {
 		t.Fatal(errors.Join(unwritten, err))

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -198,7 +199,7 @@ func (f *Follower) accept(ctx context.Context, stateProof *wire.StateProof, heig
 	if trust := f.site.Verifier.Trust(); trust.Epoch() > f.keptEpoch {
 		f.keptEpoch = trust.Epoch()
 		f.log.Info("the members have changed", "roster", f.keptEpoch)
-		if err := trust.Write(f.site.KeptTrust); err != nil {
+		if err := identityfile.WriteTrust(trust, f.site.KeptTrust); err != nil {
 			f.log.Warn("the next start will have to learn of that again", "error", err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -22,8 +23,8 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 	member, dir := identity.NewKey(), t.TempDir()
 	trust := lt.Must(identity.NewTrust(&wire.Genesis{Name: "solo", Threshold: 1, Members: []*wire.Card{member.MemberCard("first", "localhost:1", "localhost:2")}}))
 	cfg := &settings.Config{Name: "north", Key: filepath.Join(dir, "key"), Trust: filepath.Join(dir, "trust"), Data: dir}
-	ht.WantError(t, trust.Write(cfg.Trust), "")
-	ht.WantError(t, ht.Key.Write(cfg.Key), "")
+	ht.WantError(t, identityfile.WriteTrust(trust, cfg.Trust), "")
+	ht.WantError(t, identityfile.WriteKey(ht.Key, cfg.Key), "")
 	f := NewFollower(lt.Must(site.Open(cfg)), nil)
 	defer f.site.Close()
 

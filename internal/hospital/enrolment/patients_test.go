@@ -26,6 +26,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -127,7 +128,7 @@ func offline(t *testing.T, more string) *settings.Config {
 	path := ht.WriteFile(t, "hospital.toml", northTop+"[[challenge]]\nname = 'sepsis'\ntraining.records = '"+ht.WriteFile(t, "records.csv", "id,x,y\na,1,ill\nb,2,well\n")+"'\n"+more)
 	cfg, c := lt.Must(settings.ReadConfig(path)), lt.Found(4, 3)
 	cfg.Routes.Proxy, cfg.Patience = closedProxy(t), 50*time.Millisecond
-	ht.WantError(t, errors.Join(ht.Key.Write(cfg.Key), c.Trust.Write(cfg.Trust), os.Mkdir(cfg.Data, 0o700)), "")
+	ht.WantError(t, errors.Join(identityfile.WriteKey(ht.Key, cfg.Key), identityfile.WriteTrust(c.Trust, cfg.Trust), os.Mkdir(cfg.Data, 0o700)), "")
 	spec, own := c.Spec("sepsis"), ht.Spec("sepsis")
 	spec.Features, spec.Targets[0].Label, spec.Targets[0].Classes = own.Features, "y", own.Targets[0].Classes
 	served := *cfg

@@ -9,7 +9,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,7 +20,7 @@ func TestACommandLeavesANewerDataFolderAlone(t *testing.T) {
 	dir := t.TempDir()
 	trust := lt.Must(identity.NewTrust(&wire.Genesis{Name: "solo", Threshold: 1, Members: []*wire.Card{identity.NewKey().MemberCard("first", "localhost:1", "localhost:2")}}))
 	cfg := &settings.Config{Name: "north", Key: filepath.Join(dir, "key"), Trust: filepath.Join(dir, "trust"), Data: filepath.Join(dir, "data")}
-	ht.WantError(t, errors.Join(trust.Write(cfg.Trust), ht.Key.Write(cfg.Key), version.MarkFolder(cfg.Data, version.HospitalData+1)), "")
+	ht.WantError(t, errors.Join(identityfile.WriteTrust(trust, cfg.Trust), identityfile.WriteKey(ht.Key, cfg.Key), datafolder.Mark(cfg.Data, version.HospitalData+1)), "")
 	s, err := Open(cfg)
 	if err == nil {
 		s.Close()

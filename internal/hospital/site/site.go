@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -56,7 +57,7 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	if err := version.CheckFolder(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := datafolder.Check(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), troubled: make(chan struct{}, 1), members: map[*link.Link]*Member{}, KeptTrust: filepath.Join(cfg.Data, identity.KeptTrust)}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 )
 
 // These write the folders of [Options.Out] and [Options.Profile], and do nothing if there is none.
@@ -32,7 +33,7 @@ func keepTrust(out string, trust *identity.Trust) error {
 	if out == "" {
 		return nil
 	}
-	return trust.Write(filepath.Join(out, "trust.json"))
+	return identityfile.WriteTrust(trust, filepath.Join(out, "trust.json"))
 }
 
 func keepReceipt(out, submission string, data []byte) error {

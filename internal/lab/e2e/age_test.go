@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -111,7 +112,7 @@ func (c *cluster) age(scores int) {
 		l.Launch(l.Spec(agedChallenge(number)), slices.Repeat([]uint64{10}, agedHospitals), "ada")
 	}
 
-	ok(c.t, version.MarkFolder(dir, version.MemberData))
+	ok(c.t, datafolder.Mark(dir, version.MemberData))
 	db := lt.Must(recovery.OpenLedger(dir))
 	r := lt.Must(replica.Open(replica.Config{DB: db, Key: voters[0], Trust: c.Trust, Peers: membertest.NoPeers{}, Committed: func(*wire.Block, []error) {}}))
 	blocks, stored := make(chan *wire.Block, 64), make(chan struct{})

@@ -34,6 +34,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -114,7 +115,7 @@ func newDrawnRun(t *testing.T, seed int64) *drawnRun {
 	noisy.file.ProofSample = new(challenge.ProofSample(200))
 	for _, s := range []subject{noisy, exact, masks} {
 		file := s.plan().File
-		file.Organiser = identity.CardPath(filepath.Dir(r.OrganiserKey()), "organiser")
+		file.Organiser = identityfile.CardPath(filepath.Dir(r.OrganiserKey()), "organiser")
 		r.challenges = append(r.challenges, &drawnChallenge{subject: s, spec: lt.Must(file.Spec())})
 	}
 	return r

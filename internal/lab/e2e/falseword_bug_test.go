@@ -28,6 +28,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -91,7 +92,7 @@ func TestAChoiceForTheFinalThatIsConfirmedIsOnTheLedger(t *testing.T) {
 	choose := func(person string, s submission) (said string) {
 		os.Rename(home+person, home)
 		defer os.Rename(home, home+person)
-		said, _ = c.run("final", "choose", fmt.Sprint(s.tally), "--key", identity.KeyPath(filepath.Join(c.Dir, "teams"), team.Name), "--trust", c.TrustFile())
+		said, _ = c.run("final", "choose", fmt.Sprint(s.tally), "--key", identityfile.KeyPath(filepath.Join(c.Dir, "teams"), team.Name), "--trust", c.TrustFile())
 		return strings.TrimSpace(said)
 	}
 	lost := 0
@@ -159,7 +160,7 @@ func TestAKeyThatIsSaidToBeRevokedIsRevoked(t *testing.T) {
 	ok(t, err)
 	liar.frozen.Store(true)
 	next, card := identity.NewKey(), filepath.Join(c.Dir, "next.card")
-	ok(t, identity.WriteCard(card, next.TeamCard(name)))
+	ok(t, identityfile.WriteCard(card, next.TeamCard(name)))
 	c.operate(1, "member", "revoke", "team", name, "--successor", card)
 	c.operate(2, "member", "revoke", "team", name, "--successor", card)
 

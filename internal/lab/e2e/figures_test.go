@@ -17,7 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -106,7 +106,7 @@ func TestAFinalWithLessNoiseIsScoredInMoreBins(t *testing.T) {
 	m, sample := public.linears(1, 1)[0], filepath.Join(t.TempDir(), "sample.csv")
 	ok(t, public.sets[0].Save(sample))
 	file := c.write("model.onnx", m.file)
-	c.expect("checked in full", "submit", file, "--wait", "--challenge", "sepsis", "--sample", sample, "--key", identity.KeyPath(filepath.Join(c.Dir, "teams"), c.Teams[0].Name))
+	c.expect("checked in full", "submit", file, "--wait", "--challenge", "sepsis", "--sample", sample, "--key", identityfile.KeyPath(filepath.Join(c.Dir, "teams"), c.Teams[0].Name))
 	c.skipToward(public.file.Closes.Time)
 	for bins, read := range map[int]func(context.Context, string) (*board.Board, error){8: c.Client.Leaderboard, 16: c.Client.FinalBoard} {
 		var s *score.Score

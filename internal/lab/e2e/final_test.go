@@ -18,7 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -53,7 +53,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	ok(t, c.Client.Open(c.ctx, "sepsis"))
 	// The first team chooses the earlier of its two, the second leaves it to its latest, and the third sends nothing.
 	first, second := c.submitAll(public.linears(1, 2)...), c.submitAll(public.linears(3, 2)...)
-	teamKey := identity.KeyPath(filepath.Join(c.Dir, "teams"), c.Teams[0].Name)
+	teamKey := identityfile.KeyPath(filepath.Join(c.Dir, "teams"), c.Teams[0].Name)
 	for _, s := range []submission{second[0], first[0]} {
 		c.expect("sends submission", "final", "choose", fmt.Sprint(s.tally), "--key", teamKey)
 	}
@@ -158,7 +158,7 @@ func (c *cluster) giveFinalRecords(public, blind *task) {
 // admitFile has two members admit a challenge, as their operators would.
 func (c *cluster) admitFile(file *challenge.File) {
 	c.t.Helper()
-	file.Organiser = identity.CardPath(filepath.Dir(c.OrganiserKey()), "organiser")
+	file.Organiser = identityfile.CardPath(filepath.Dir(c.OrganiserKey()), "organiser")
 	path := c.write(file.Name+".toml", file.Encode())
 	for _, n := range c.Members[:2] {
 		if out, code := c.run("member", "admit", "challenge", path, "--config", n.Config()); code != 0 {

@@ -18,7 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -213,7 +213,7 @@ func (c goldenRun) playReplacement(k *task) {
 	ok(c.t, err)
 	c.restart(newcomer)
 	for _, n := range []*local.Node{c.Members[1], c.Members[2], c.Members[3]} {
-		c.succeed("", "member", "replace", leaver.Name, identity.CardPath(newcomer.Folder, newcomer.Name), "--config", n.Config())
+		c.succeed("", "member", "replace", leaver.Name, identityfile.CardPath(newcomer.Folder, newcomer.Name), "--config", n.Config())
 	}
 	c.awaitRoster(1)
 	c.keep("after-a-handover", c.submit(k.linear(5)))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
@@ -40,8 +41,8 @@ func TestTheCommandsThatChangeARoster(t *testing.T) {
 		k := newTask("sepsis", 5)
 		c := start(t, setup{tasks: []*task{k}})
 		c.write("before", c.score(c.submit(k.linear(0))).Data)
-		ok(t, c.Trust.Write(filepath.Join(c.Dir, "first.json")))
-		ok(t, c.Trust.Write(filepath.Join(c.Dir, "updated.json")))
+		ok(t, identityfile.WriteTrust(c.Trust, filepath.Join(c.Dir, "first.json")))
+		ok(t, identityfile.WriteTrust(c.Trust, filepath.Join(c.Dir, "updated.json")))
 
 		for threshold, words := range map[string]string{"1": "must be 3", "2": "must be 3", "4": "must be 3", "two": "not a number"} {
 			c.fail(words, "member", "threshold", threshold, "--config", c.Members[0].Config())
@@ -57,10 +58,10 @@ func TestTheCommandsThatChangeARoster(t *testing.T) {
 		newcomer, _, err := c.Newcomer("newcomer")
 		ok(t, err)
 		ok(t, os.Remove(newcomer.Config()))
-		card, leaver := identity.CardPath(newcomer.Folder, newcomer.Name), c.Members[3]
+		card, leaver := identityfile.CardPath(newcomer.Folder, newcomer.Name), c.Members[3]
 		setUp := []string{"member", "init", "--key", newcomer.Key(), "--trust", "first.json", "--data", newcomer.Data(), "--config", newcomer.Config()}
 		c.fail("use --join", setUp...)
-		c.fail("is not the card of", append(setUp, "--join", identity.CardPath(leaver.Folder, leaver.Name))...)
+		c.fail("is not the card of", append(setUp, "--join", identityfile.CardPath(leaver.Folder, leaver.Name))...)
 		c.succeed("newcomer", append(setUp, "--join", card)...)
 		c.restart(newcomer)
 		leaver.Dismiss()
@@ -105,7 +106,7 @@ func TestAMemberOnAnEmptyDiskHearsTheLeaverWhileThatStillVotes(t *testing.T) {
 		}
 		ahead, err := c.Trust.Extend([]*wire.Handover{handover})
 		ok(t, err)
-		ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Mkdir(wiped.Data(), 0o700), ahead.Write(filepath.Join(wiped.Data(), "trust.json"))))
+		ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Mkdir(wiped.Data(), 0o700), identityfile.WriteTrust(ahead, filepath.Join(wiped.Data(), "trust.json"))))
 		c.restart(wiped, newcomer)
 		c.awaitLog(wiped, "casts no vote")
 		time.Sleep(watchFor)
@@ -139,7 +140,7 @@ func TestALeaverThatRestartsGivesItsLastVotes(t *testing.T) {
 		}
 		ahead, err := c.Trust.Extend([]*wire.Handover{handover})
 		ok(t, err)
-		ok(t, ahead.Write(filepath.Join(leaver.Data(), "trust.json")))
+		ok(t, identityfile.WriteTrust(ahead, filepath.Join(leaver.Data(), "trust.json")))
 		c.restart(leaver, newcomer)
 		leaver.Dismiss()
 		c.await(func() error { return atLeast(0, -leaver.PID(), "is the retired member's process") })

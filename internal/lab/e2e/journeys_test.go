@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
@@ -73,8 +74,8 @@ func (j journey) submitByCommand() {
 	m, sample := j.task.linear(0), j.t.TempDir()+"/sample.csv"
 	ok(j.t, newTask("public", 30).sets[29].Save(sample))
 	model := j.write("first.onnx", m.file)
-	ok(j.t, j.team.Key.WriteWithCard(j.Dir, j.team.Key.TeamCard(j.team.Name)))
-	out, code := j.run("submit", model, "--challenge", "sepsis", "--sample", sample, "--key", identity.KeyPath(j.Dir, j.team.Name), "--trust", j.TrustFile(), "--json")
+	ok(j.t, identityfile.WriteWithCard(j.team.Key, j.Dir, j.team.Key.TeamCard(j.team.Name)))
+	out, code := j.run("submit", model, "--challenge", "sepsis", "--sample", sample, "--key", identityfile.KeyPath(j.Dir, j.team.Name), "--trust", j.TrustFile(), "--json")
 	var status client.Status
 	if _, object, _ := strings.Cut(out, "{"); code != 0 || json.NewDecoder(strings.NewReader("{"+object)).Decode(&status) != nil {
 		j.t.Fatalf("submit gave status %d and:\n%s", code, out)

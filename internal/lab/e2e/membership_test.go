@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
@@ -66,7 +67,7 @@ func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
 		newcomer, _, err := c.Newcomer("newcomer")
 		ok(t, err)
 		for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
-			c.succeed(words, "member", "replace", leaver.Name, identity.CardPath(newcomer.Folder, newcomer.Name), "--config", c.Members[i+1].Config())
+			c.succeed(words, "member", "replace", leaver.Name, identityfile.CardPath(newcomer.Folder, newcomer.Name), "--config", c.Members[i+1].Config())
 		}
 		load := c.submitAll(k.linears(1, 2)...) // before the handover, which waits for the newcomer
 		c.restart(newcomer)
@@ -172,7 +173,7 @@ func TestRevokedKeysCanDoNothingMore(t *testing.T) {
 		c.scoreOver(10, early)
 		team, hospital, successor := c.Teams[0], c.Hospitals[0], identity.NewKey()
 		card := filepath.Join(c.Dir, "successor.card")
-		ok(t, identity.WriteCard(card, successor.TeamCard(team.Name)))
+		ok(t, identityfile.WriteCard(card, successor.TeamCard(team.Name)))
 		for i, words := range []string{"1 of 2 approvals", "revoked"} {
 			c.succeed(words, "member", "revoke", "team", team.Name, "--successor", card, "--config", c.Members[i].Config())
 			c.succeed(words, "member", "revoke", "hospital", hospital.Name, "--config", c.Members[i].Config())

@@ -30,6 +30,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -261,7 +262,7 @@ func TestNoiseIsDrawnOnceThroughLostDisksLiesAndAChangeOfMembers(t *testing.T) {
 	ok(t, err)
 	c.restart(newcomer)
 	for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
-		c.succeed(words, "member", "replace", liar.Name, identity.CardPath(newcomer.Folder, newcomer.Name), "--config", c.Members[i+1].Config())
+		c.succeed(words, "member", "replace", liar.Name, identityfile.CardPath(newcomer.Folder, newcomer.Name), "--config", c.Members[i+1].Config())
 	}
 	for round := 0; round == 0 || c.roster().Epoch == 0; round++ {
 		c.Teams = []local.Team{c.inviteTeam(round)}

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -183,7 +184,7 @@ func TestOperatorsSetASubmissionAside(t *testing.T) {
 	c.scoreOver(5, other)
 
 	trust := c.write("own-trust.json", nil)
-	ok(t, c.Trust.Write(trust))
+	ok(t, identityfile.WriteTrust(c.Trust, trust))
 	c.succeed("set aside; its model was built to harm", "status", number, "--trust", trust)
 	c.fail(`"set_aside"`, "status", number, "--wait", "--json", "--trust", trust)
 	c.fail("will never be scored", "receipt", number, "--trust", trust)

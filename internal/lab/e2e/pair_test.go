@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 )
 
 // The first team's latest submission is a pair, and the second has sent nothing else.
@@ -22,7 +22,7 @@ func TestAPairIsComparedInEachSubgroupAndNeverGoesToTheFinal(t *testing.T) {
 
 	first, second := c.write("first.onnx", public.linear(1).file), c.write("second.onnx", public.linear(2).file)
 	for i, team := range c.Teams[:2] {
-		key, number := identity.KeyPath(filepath.Join(c.Dir, "teams"), team.Name), alone.tally+1+uint64(i)
+		key, number := identityfile.KeyPath(filepath.Join(c.Dir, "teams"), team.Name), alone.tally+1+uint64(i)
 		c.expect("b: 0 and over", "submit", first, "--against", second, "--challenge", "sepsis", "--key", key, "--force", "--wait")
 		c.expect("cannot go to the final", "final", "choose", fmt.Sprint(number), "--key", key)
 		c.expect("no histogram of either", "submit", first, "--refit", fmt.Sprint(number), "--challenge", "sepsis", "--key", key, "--force")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -38,7 +39,7 @@ func TestChangingAnyPartOfAReceiptFailsVerify(t *testing.T) {
 	genesis.Name = "another"
 	another, err := identity.NewTrust(genesis)
 	ok(t, err)
-	ok(t, another.Write(c.Dir+"/another.json"))
+	ok(t, identityfile.WriteTrust(another, c.Dir+"/another.json"))
 	if out, code := verify(data, c.Dir+"/another.json"); code == 0 {
 		t.Errorf("the receipt passed in another consortium:\n%s", out)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -60,7 +61,7 @@ func (r *released) killUnderLoad(challenge string, wanted func(heights []uint64)
 	load.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			key := identity.NewKey()
-			lt.Must(0, identity.WriteCard(filepath.Join(r.dir, "load.card"), key.TeamCard(fmt.Sprint("load-", i))))
+			lt.Must(0, identityfile.WriteCard(filepath.Join(r.dir, "load.card"), key.TeamCard(fmt.Sprint("load-", i))))
 			if _, err := r.try("PATH=" + r.programs + ":$PATH; " + asStoredTeam + "challenge invite " + challenge + " ../load.card --key organiser/organiser.key --timeout 3s"); err == nil {
 				invited = append(invited, key.Public())
 				confirmed()

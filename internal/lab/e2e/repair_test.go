@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -128,7 +129,7 @@ func TestADamagedFolderGivesAnErrorThatNamesTheCure(t *testing.T) {
 	c.restart(victim) // which makes a table
 	c.await(func() error { return c.fullyReplicated(victim) })
 	victim.Stop()
-	ok(t, c.Trust.Write(filepath.Join(victim.Data(), "trust.json")))
+	ok(t, identityfile.WriteTrust(c.Trust, filepath.Join(victim.Data(), "trust.json")))
 	ok(t, os.CopyFS(intact, os.DirFS(victim.Data())))
 
 	scramble := func(path string) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -102,7 +103,7 @@ func TestAConsortiumGrowsInOneStepAndComesBackFromABackup(t *testing.T) {
 
 	// Three founders could decrypt, and three members may now lie.
 	c.Hospitals = append(c.Hospitals, latecomer)
-	card, err := identity.ReadCard(identity.CardPath(latecomer.Folder, latecomer.Name))
+	card, err := identity.ReadCard(identityfile.CardPath(latecomer.Folder, latecomer.Name))
 	ok(t, err)
 	ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_AdmitHospital{AdmitHospital: card}}))
 	c.fail("allow_outgrown_key", "hospital", "enrol", "--config", latecomer.Config(), c.accepting(latecomer))
@@ -163,7 +164,7 @@ func TestAConsortiumOfVersion1Grows(t *testing.T) {
 		newcomer.shell(fmt.Sprintf("cp %s/consortium/trust.json .; tallyboard keygen member %[2]s --api %s --ledger %s; tallyboard member init --key %[2]s.key --trust trust.json --join %[2]s.card",
 			s.dir, newcomer.name, newcomer.words[1], newcomer.words[3]))
 		ok(t, newcomer.start("tallyboard member run"))
-		cards = append(cards, identity.CardPath(newcomer.dir, newcomer.name))
+		cards = append(cards, identityfile.CardPath(newcomer.dir, newcomer.name))
 	}
 	approve := func(change string, epoch int, configs ...string) {
 		for _, config := range configs {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -105,7 +106,7 @@ func (r *resizing) layOutNewcomers(count int) (nodes []*local.Node, cards []stri
 	for range count {
 		n, _, err := r.Newcomer(fmt.Sprint("newcomer-", len(r.Members)))
 		ok(r.t, err)
-		nodes, cards = append(nodes, n), append(cards, identity.CardPath(n.Folder, n.Name))
+		nodes, cards = append(nodes, n), append(cards, identityfile.CardPath(n.Folder, n.Name))
 	}
 	return nodes, cards
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -59,7 +60,7 @@ func (f Folder) WriteLedger(trust *identity.Trust, blocks []*wire.Block) error {
 	if err := writeState(f.statePath(), last); err != nil {
 		return err
 	}
-	if err := trust.Write(f.path(trustFile)); err != nil {
+	if err := identityfile.WriteTrust(trust, f.path(trustFile)); err != nil {
 		return err
 	}
 	if err := f.write(blocksFile, encoded.Bytes()); err != nil {

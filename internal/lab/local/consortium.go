@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -121,13 +122,13 @@ func (c *Consortium) reclaim() (err error) {
 	for _, r := range []role{memberRole, hospitalRole} {
 		names, err := c.list(r.folder(), "")
 		for _, name := range names {
-			err = errors.Join(err, c.Trust.Write(filepath.Join(c.node(r, name).Folder, trustFile)))
+			err = errors.Join(err, identityfile.WriteTrust(c.Trust, filepath.Join(c.node(r, name).Folder, trustFile)))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return c.Trust.Write(c.TrustFile())
+	return identityfile.WriteTrust(c.Trust, c.TrustFile())
 }
 
 func (c *Consortium) read() error {
@@ -144,7 +145,7 @@ func (c *Consortium) read() error {
 		c.Hospitals = append(c.Hospitals, c.node(hospitalRole, name))
 	}
 	for _, name := range teams {
-		path := identity.KeyPath(filepath.Join(c.Dir, teamsFolder), name)
+		path := identityfile.KeyPath(filepath.Join(c.Dir, teamsFolder), name)
 		key, err := identity.ReadKey(path)
 		if err != nil {
 			return err
@@ -197,7 +198,7 @@ func (c *Consortium) TrustFile() string { return filepath.Join(c.Dir, trustFile)
 
 // OrganiserKey returns the path of the key that organises every challenge.
 func (c *Consortium) OrganiserKey() string {
-	return identity.KeyPath(filepath.Join(c.Dir, organiser), organiser)
+	return identityfile.KeyPath(filepath.Join(c.Dir, organiser), organiser)
 }
 
 // ClaimAddress returns a free loopback address that no other consortium takes before Close.

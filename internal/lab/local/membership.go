@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -36,10 +37,10 @@ func (c *Consortium) LayOutNewcomer(name string, address func() (string, error))
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Trust.Write(filepath.Join(n.Folder, trustFile)); err != nil {
+	if err := identityfile.WriteTrust(c.Trust, filepath.Join(n.Folder, trustFile)); err != nil {
 		return nil, err
 	}
-	cfg := &member.Config{Key: identity.KeyPath("", name), Trust: trustFile, Data: dataFolder, APIListen: card.ApiAddress, LedgerListen: card.LedgerAddress}
+	cfg := &member.Config{Key: identityfile.KeyPath("", name), Trust: trustFile, Data: dataFolder, APIListen: card.ApiAddress, LedgerListen: card.LedgerAddress}
 	cfg.MemoryMiB = heap.LeastBound // the founders have shared the machine out
 	return card, cfg.Write(n.Config())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -233,7 +234,7 @@ func (c *Consortium) motions(ctx context.Context, hospitals []*Node) (motions []
 		if slices.Contains(admitted.Hospitals, n.Name) {
 			continue
 		}
-		card, err := identity.ReadCard(identity.CardPath(n.Folder, n.Name))
+		card, err := identity.ReadCard(identityfile.CardPath(n.Folder, n.Name))
 		if err != nil {
 			return nil, err
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 )
 
 // A Worker is a process that stands for another of a hospital's machines. The caller must stop it.
@@ -35,7 +35,7 @@ func (n *Node) StartWorker(ctx context.Context, name string, cores int) (*Worker
 	}
 	w := &Worker{Node: &Node{Name: name, Folder: folder, Binary: n.Binary, role: n.role, crashes: n.crashes}, hospital: n}
 	listenAt := func(address string) {
-		w.arguments = []string{"hospital", "worker", "run", "--verbose", "--card", identity.CardPath(n.Folder, n.Name), "--data", w.Data(), "--cores", strconv.Itoa(cores), "--listen", address}
+		w.arguments = []string{"hospital", "worker", "run", "--verbose", "--card", identityfile.CardPath(n.Folder, n.Name), "--data", w.Data(), "--cores", strconv.Itoa(cores), "--listen", address}
 	}
 	listenAt("127.0.0.1:0")
 	if err := w.Start(); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -111,7 +112,7 @@ func (t *Tracker) Learn(handovers []*wire.Handover) (newer bool, _ error) {
 	if err != nil || trust == t.trust {
 		return false, nil
 	}
-	return true, trust.Write(filepath.Join(t.Dir, identity.KeptTrust))
+	return true, identityfile.WriteTrust(trust, filepath.Join(t.Dir, identity.KeptTrust))
 }
 
 // OwnCard returns this member's card. That is nil for a newcomer, whom no roster names yet.
@@ -170,7 +171,7 @@ func (t *Tracker) Follow(ctx context.Context) {
 		newer, err := withLedgers(trust, membership.Handovers)
 		if err == nil && newer != trust {
 			t.Log.Info("the members have changed", "roster", newer.Epoch(), "height", membership.Roster.SinceHeight)
-			trust, err = newer, newer.Write(filepath.Join(t.Dir, identity.KeptTrust))
+			trust, err = newer, identityfile.WriteTrust(newer, filepath.Join(t.Dir, identity.KeptTrust))
 		}
 		if err == nil {
 			err = t.meet(trust)

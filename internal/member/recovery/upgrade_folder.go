@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -138,7 +139,7 @@ func (unheard) Send(uint32, *wire.GossipMessage) {}
 
 // shutOutEarlierPrograms must come before any signature is shown, which says that this member will run no further block of theirs.
 func (u *Upgrade) shutOutEarlierPrograms() error {
-	return version.MarkFolder(u.Dir, version.MemberData)
+	return datafolder.Mark(u.Dir, version.MemberData)
 }
 
 func (u *Upgrade) storeSignature(signed *wire.Standing) error {

@@ -18,7 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -46,7 +46,7 @@ func stopWith(t *testing.T, change func(*wire.Tally)) *stoppedMembers {
 	for id := range m.dirs {
 		m.dirs[id] = t.TempDir()
 		db := lt.Must(OpenLedger(m.dirs[id]))
-		lt.Must(0, errors.Join(db.Commit(m.At.Height, wire.Encode(m.At), nil, writes), closeAndWait(db), original.Stamp(m.dirs[id]), version.MarkFolder(m.dirs[id], 3)))
+		lt.Must(0, errors.Join(db.Commit(m.At.Height, wire.Encode(m.At), nil, writes), closeAndWait(db), original.Stamp(m.dirs[id]), datafolder.Mark(m.dirs[id], 3)))
 	}
 	return m
 }
@@ -73,7 +73,7 @@ func (m *stoppedMembers) step(id int) error {
 }
 
 func (m *stoppedMembers) isShutToVersion3(id int) bool {
-	return version.CheckFolder(m.dirs[id], 3) != nil
+	return datafolder.Check(m.dirs[id], 3) != nil
 }
 
 func TestAMemberShutsEarlierProgramsOutBeforeItSignsAndKeepsItsWord(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -101,7 +100,7 @@ func CheckMemberCard(card *wire.Card) error {
 	return nil
 }
 
-// ReadCard reads a file that WriteCard wrote. It does not check the card.
+// ReadCard reads a file that holds a card as JSON. It does not check the card.
 func ReadCard(path string) (*wire.Card, error) {
 	data, err := readFile(path)
 	if err != nil {
@@ -115,18 +114,8 @@ func ReadCard(path string) (*wire.Card, error) {
 	return card, nil
 }
 
-// WriteCard saves a card as JSON.
-func WriteCard(path string, card *wire.Card) error { return writeJSON(path, card) }
-
-func writeJSON(path string, m proto.Message) error {
-	data, err := encodeJSON(m)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, data, 0o644)
-}
-
-func encodeJSON(m proto.Message) ([]byte, error) {
+// EncodeJSON returns the content of the file of a card or a genesis.
+func EncodeJSON(m proto.Message) ([]byte, error) {
 	data, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
 	if err != nil {
 		return nil, err

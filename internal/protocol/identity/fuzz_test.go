@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ func FuzzParseTrust(f *testing.F) {
 	c, path := lt.New(4), filepath.Join(f.TempDir(), "trust.json")
 	c.Change(c.Replacement(0, 4))
 	for _, trust := range []*identity.Trust{c.Trust, lt.Must(c.Trust.Extend(lt.Must(c.View().Handovers())))} {
-		lt.Must(0, trust.Write(path))
+		lt.Must(0, identityfile.WriteTrust(trust, path))
 		f.Add(lt.Must(os.ReadFile(path)))
 	}
 	f.Add([]byte(`{"name": "x", "threshold": 1, "members": [{}], "handovers": [{}]}`))
@@ -29,7 +30,7 @@ func FuzzParseTrust(f *testing.F) {
 			return
 		}
 		lt.Must(ledger.Genesis(trust))
-		lt.Must(0, trust.Write(path))
+		lt.Must(0, identityfile.WriteTrust(trust, path))
 		if again := lt.Must(identity.ReadTrust(path)); !bytes.Equal(again.ID, trust.ID) || !proto.Equal(again.Latest(), trust.Latest()) {
 			t.Errorf("%v came back as %v", trust.Genesis, again.Genesis)
 		}
@@ -39,7 +40,7 @@ func FuzzParseTrust(f *testing.F) {
 func FuzzReadCard(f *testing.F) {
 	key, path := identity.NewKey(), filepath.Join(f.TempDir(), "x.card")
 	for _, card := range []*wire.Card{key.Card("h0"), key.TeamCard("ada"), key.MemberCard("m0", "localhost:1", "[::1]:2")} {
-		lt.Must(0, identity.WriteCard(path, card))
+		lt.Must(0, identityfile.WriteCard(path, card))
 		f.Add(lt.Must(os.ReadFile(path)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -51,7 +52,7 @@ func FuzzReadCard(f *testing.F) {
 		if plain, team, member := identity.CheckCard(card) == nil, identity.CheckTeamCard(card) == nil, identity.CheckMemberCard(card) == nil; plain && team || member && (plain || team) {
 			t.Errorf("%v passes in two roles", card)
 		}
-		lt.Must(0, identity.WriteCard(path, card))
+		lt.Must(0, identityfile.WriteCard(path, card))
 		if again := lt.Must(identity.ReadCard(path)); !proto.Equal(again, card) {
 			t.Errorf("%v came back as %v", card, again)
 		}

@@ -3,10 +3,10 @@ package identity
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -78,38 +78,6 @@ func TestDerivedSecretsDiffer(t *testing.T) {
 	}
 }
 
-func TestKeyFiles(t *testing.T) {
-	dir, key := t.TempDir(), NewKey()
-	if err := key.WriteWithCard(dir, key.Card("ada")); err != nil {
-		t.Fatal(err)
-	}
-	keyPath, cardPath := KeyPath(dir, "ada"), CardPath(dir, "ada")
-	if NewKey().Write(keyPath) == nil {
-		t.Error("a key was overwritten")
-	}
-	if read, err := ReadKey(keyPath); err != nil || read.seed != key.seed {
-		t.Error("the key came back as", read, err)
-	}
-	if card, err := ReadCard(cardPath); err != nil || !proto.Equal(card, key.Card("ada")) {
-		t.Error("the card came back as", card, err)
-	}
-	if info, _ := os.Stat(keyPath); info.Mode().Perm() != 0o600 {
-		t.Error("others can read the key:", info.Mode())
-	}
-	if _, err := ReadKey(cardPath); err == nil {
-		t.Error("a card passed for a key")
-	}
-	if _, err := ReadCard(keyPath); err == nil {
-		t.Error("a key passed for a card")
-	}
-	if key.WriteWithCard(dir, key.Card("../ada")) == nil {
-		t.Error("a name left its folder")
-	}
-	if printed := fmt.Sprintf("%v %+v %s", key, key, key); strings.Count(printed, "identity key "+Fingerprint(key.Public())) != 3 {
-		t.Error("a key prints as", printed)
-	}
-}
-
 func genesisOf(n int) *wire.Genesis {
 	genesis := &wire.Genesis{Name: "test", FoundedMs: 1, Threshold: uint32(Quorum(n))}
 	for i := range n {
@@ -125,7 +93,8 @@ func TestTrust(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "trust.json")
-	if err := trust.Write(path); err != nil {
+	encoded, err := trust.Encode()
+	if err := errors.Join(err, os.WriteFile(path, encoded, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if read, err := ReadTrust(path); err != nil || !bytes.Equal(read.ID, trust.ID) {

@@ -14,11 +14,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"runtime"
 
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -44,7 +42,7 @@ func KeyFromSeed(seed [32]byte) *Key {
 	return k
 }
 
-// ReadKey reads a file that Key.Write wrote. It refuses one that is not private, since a key yields a hospital's noise, or a member's share.
+// ReadKey reads a file that holds what [Key.Encode] gives. It refuses one that is not private, since a key yields a hospital's noise, or a member's share.
 func ReadKey(path string) (*Key, error) {
 	data, err := readFile(path)
 	if err != nil {
@@ -60,23 +58,8 @@ func ReadKey(path string) (*Key, error) {
 	return KeyFromSeed([32]byte(block.Bytes)), nil
 }
 
-// Write saves the key in a new file that only its owner can read.
-func (k *Key) Write(path string) error {
-	if err := checkNoKey(path); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.seed[:]}), 0o600)
-}
-
-// ErrKeyExists is wrapped by the error for a key's file that is there already. A caller that resumes its own work reads that one instead.
-var ErrKeyExists = errors.New("exists, and a key that is overwritten is lost for good")
-
-func checkNoKey(path string) error {
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s %w; choose another name", path, ErrKeyExists)
-	}
-	return nil
-}
+// Encode returns the content of the key's file, which is its secret.
+func (k *Key) Encode() []byte { return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.seed[:]}) }
 
 // Public returns the key by which others know this party.
 func (k *Key) Public() ed25519.PublicKey { return k.signing.Public().(ed25519.PublicKey) }

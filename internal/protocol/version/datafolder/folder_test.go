@@ -1,4 +1,4 @@
-package version
+package datafolder
 
 import (
 	"errors"
@@ -6,14 +6,16 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 )
 
 func TestAFolderThatIsTooNewIsLeftUntouched(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
-	if err := errors.Join(MarkFolder(dir, 2), MarkFolder(dir, 2), MarkFolder(dir, 3)); err != nil {
+	if err := errors.Join(Mark(dir, 2), Mark(dir, 2), Mark(dir, 3)); err != nil {
 		t.Fatal(err)
 	}
-	if _, ok := errors.AsType[*TooOld](MarkFolder(dir, 2)); !ok {
+	if _, ok := errors.AsType[*version.TooOld](Mark(dir, 2)); !ok {
 		t.Error("an older program took the folder")
 	}
 	entries, _ := os.ReadDir(dir)
@@ -28,7 +30,7 @@ func TestADamagedMarkIsMendedAndNotDeleted(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, markFile), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := MarkFolder(dir, 2); err == nil || !strings.Contains(err.Error(), "write 2 in it") {
+	if err := Mark(dir, 2); err == nil || !strings.Contains(err.Error(), "write 2 in it") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Answer reads every record that answers a query. A member runs it over a merkle.Recorder and
+// Answer reads every record that answers a query. A member runs it over a merkletree.Recorder and
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch

@@ -18,7 +18,7 @@ type View struct {
 	under   *View // if set, this view is a scratch copy of that one, and is never written back
 }
 
-// NewView returns a view of state, which is a merkle.Tree or a merkle.Partial.
+// NewView returns a view of state, which is a merkletree.Tree or a merkle.Partial.
 func NewView(at *wire.Checkpoint, state merkle.Reader) *View {
 	return &View{at: at, state: state, records: map[string]*record{}}
 }

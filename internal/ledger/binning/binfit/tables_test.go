@@ -56,10 +56,3 @@ func TestChosenBinsAreNeverRefused(t *testing.T) {
 }
 
 var nan, inf = float32(math.NaN()), float32(math.Inf(1))
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

@@ -14,6 +14,7 @@ Eighteen bug files were about upgrades. Checking a receipt imported all of it.
 | Migrate once, and never run old rules (chosen) | 7,660 fewer in its first commit | New rules pause scoring. Old blocks rest on a quorum's signatures. |
 
 Splitting the package into state, form and rules added 380 lines, nearly all imports. It is what lets a receipt be checked without the rules.
+With the migration and all that [the small verifier](2027-01-10-a-small-verifier.md) deleted, the product is about 7,200 lines shorter. The aim was 7,000.
 
 ## What was learned
 

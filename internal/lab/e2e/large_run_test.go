@@ -49,18 +49,19 @@ func hasBusySandbox(n *local.Node) error {
 	return cmp.Or(err, errors.New("no run is under way"))
 }
 
-// besideALargeRun scores five heavy models, each over every hospital, while two have a large run on so many records.
+// besideALargeRun scores five heavy models, each over every hospital, while three have a large run: two on so many records, and one on half.
 // Each of those has one core, and memory for only one heavy model beside the large run.
 func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 	slow, table := newTask("slow", 5), newTask("sepsis", 5)
 	slow.file.MaxModelBytes, slow.file.MaxModelCost, slow.file.Stall = form.UsualModelBytes, 10_000_000, "1h"
-	for h, many := range slow.sets[:2] { // one alone would hold too much of the cohort
-		for i := many.Len(); i < records; i++ {
+	for h, size := range []int{records, records, records / 2} { // of two, either could read the other's result
+		many := slow.sets[h]
+		for i := many.Len(); i < size; i++ {
 			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(i%59)...), append(many.Labels, i%7%2), append(many.IDs, fmt.Sprint("more-", h, "-", i))
 		}
 	}
 	c := layOut(t, setup{tasks: []*task{slow, table}, patience: 5 * time.Minute})
-	for _, n := range c.Hospitals[:2] {
+	for _, n := range c.Hospitals[:3] {
 		cfg, err := hospital.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Cores, cfg.HeavyModelsMiB = 1, 200

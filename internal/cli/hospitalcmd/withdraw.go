@@ -35,7 +35,12 @@ a minute at most. It takes all of them or none, and is safe to run again. With n
 			return err
 		}
 		if len(ids) > 0 {
-			defer a.Note("Keep their rows in the enrolled files. Back up %s, and the list that it names as withdrawn.", *config)
+			defer a.Note("Keep their rows in the files of open challenges. Back up %s, and the list that it names as withdrawn.", *config)
+		}
+		for _, set := range withdrawals {
+			if set.Unchecked && set.Withdrawn > 0 {
+				a.Note(`The node has not yet served the %s set of %s. If that challenge has not opened, delete these patients from the set and run "tallyboard hospital enrol".`, set.Use, set.Challenge)
+			}
 		}
 		return a.Print(withdrawals, func(w io.Writer) {
 			fmt.Fprintln(w, "CHALLENGE\tUSE\tWITHDRAWN\tAT MOST")

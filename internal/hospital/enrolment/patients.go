@@ -19,7 +19,6 @@ type holding struct {
 	set      *recordset.Set      // nil if its records are not at hand
 	problem  error               // why not
 	enrolled bool
-	open     bool
 }
 
 // holdingsOf passes over the challenges that will never open.
@@ -33,7 +32,7 @@ func holdingsOf(standings []*standing) (all []holding) {
 }
 
 func (st *standing) holding() holding {
-	h := holding{Listing: st.Listing, terms: st.terms, set: st.set, problem: st.problem, enrolled: st.enrolment != nil, open: st.open}
+	h := holding{Listing: st.Listing, terms: st.terms, set: st.set, problem: st.problem, enrolled: st.enrolment != nil}
 	if st.set != nil {
 		h.terms = st.set.Spec
 	}

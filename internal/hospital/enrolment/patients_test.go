@@ -115,7 +115,7 @@ func TestAWithdrawalTakesOutJustThatPatientOrStopsTheSet(t *testing.T) {
 }
 
 func TestAnotherSpellingOfAnIDIsNotPassedOver(t *testing.T) {
-	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}, open: true}
+	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}}
 	h.set = lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().Load(t.Context(), h.Path, form.TrainingPanel("sepsis"), ht.Spec("sepsis")))
 	_, err := planWithdrawals([]holding{h}, []string{"ab7"}, nil)
 	ht.WantError(t, err, "withdraw that spelling too")
@@ -160,8 +160,8 @@ func TestAPatientWithdrawsWhileTheLedgerIsStopped(t *testing.T) {
 }
 
 // The members would see when it ran.
-func TestAWithdrawalAsksTheMembersOnlyAboutASetThatMayHaveThePatient(t *testing.T) {
-	for unserved, asks := range map[string]bool{"id,z\nc,1\n": false, "id,z\nA,1\n": true, "z\n1\n": true} {
+func TestAWithdrawalAsksNoMember(t *testing.T) {
+	for _, unserved := range []string{"id,z\nc,1\n", "id,z\na,1\n", "id,z\nA,1\n", "z\n1\n"} {
 		cfg := offline(t, "[[challenge]]\nname = 'unserved'\nrecords = '"+ht.WriteFile(t, "records.csv", unserved)+"'\n")
 		var asked atomic.Bool
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -172,8 +172,8 @@ func TestAWithdrawalAsksTheMembersOnlyAboutASetThatMayHaveThePatient(t *testing.
 		_, err := Withdraw(t.Context(), cfg, []string{"a"})
 		proxy.Close()
 		ht.WantError(t, err, "not yet saved")
-		if asked.Load() != asks {
-			t.Errorf("beside %q, it asks: %t", unserved, !asks)
+		if asked.Load() {
+			t.Errorf("beside %q, it asks", unserved)
 		}
 	}
 }
@@ -253,7 +253,7 @@ func TestARunningNodeForgetsNoWithdrawalWhenItsListsAreRestored(t *testing.T) {
 }
 
 func TestANodePassesOverNoOtherSpellingOnItsList(t *testing.T) {
-	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}, open: true}
+	h := holding{Listing: settings.Listing{Path: ht.WriteFile(t, "records.csv", patients("AB ", 0))}}
 	h.set = lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), h.Path, form.TrainingPanel("sepsis"), ht.Spec("sepsis")))
 	for _, c := range []struct {
 		listed         []string

@@ -10,15 +10,11 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
-
-// askMembersFor is how long a withdrawal waits for the terms of a set that the node has never served, before it does without.
-const askMembersFor = 3 * time.Second
 
 // WithdrawalPatience is how long a withdrawal waits to be saved, unless it is told otherwise. An idle node's next memo comes well within it.
 const WithdrawalPatience = 2 * memoEvery
@@ -46,7 +42,7 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	if err != nil {
 		return nil, err
 	}
-	holdings, err := r.holdings(ctx, listed, ids)
+	holdings, err := r.holdings(ctx, listed)
 	if err != nil {
 		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
 	}
@@ -88,17 +84,12 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	return withdrawals, nil
 }
 
-// holdings reads the hospital's sets. The data folder has the terms of each that was ever reported on from it, so the members are asked only for others, and only if they answer.
-// They see when they are asked, so that is only for a set that may have one of the patients.
-func (r *registrar) holdings(ctx context.Context, listed []settings.Listing, ids []string) ([]holding, error) {
+// holdings reads the hospital's sets. The data folder has the terms of each that was ever reported on from it.
+// The members are not asked for those of the others, since they would see when a patient withdraws.
+func (r *registrar) holdings(ctx context.Context, listed []settings.Listing) ([]holding, error) {
 	served, err := r.memory.Served()
 	if err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(listed, func(l settings.Listing) bool { return served[l.Panel] == nil && mayHave(l, ids) }) && r.reachesLedger(ctx) {
-		if standings, err := r.survey(ctx, listed, false); err == nil {
-			return holdingsOf(standings), nil
-		}
 	}
 	all := slices.Clone(listed)
 	for _, panel := range slices.Sorted(maps.Keys(served)) {
@@ -119,26 +110,13 @@ func (r *registrar) holdings(ctx context.Context, listed []settings.Listing, ids
 	r.read(ctx, readings)
 	holdings := make([]holding, len(all))
 	for i, done := range readings {
-		h := holding{Listing: done.st.Listing, terms: done.spec, set: done.file.set, problem: done.err, enrolled: done.spec != nil, open: done.spec != nil}
+		h := holding{Listing: done.st.Listing, terms: done.spec, set: done.file.set, problem: done.err, enrolled: done.spec != nil}
 		if h.set != nil && !bytes.Equal(h.set.Commitment, done.committed) {
 			h.set, h.problem = nil, notAsEnrolled(h.Path)
 		}
 		holdings[i] = h
 	}
 	return holdings, context.Cause(ctx)
-}
-
-// mayHave is false only if a set's column of ids has none of some, in any spelling.
-func mayHave(l settings.Listing, ids []string) bool {
-	own, err := records.LoadIDs(l.Path, l.Limits.IDColumn)
-	return err != nil || len(own) == 0 || len(ids) == 0 || records.Loosen(own).Shared(records.Loosen(ids)) > 0
-}
-
-func (r *registrar) reachesLedger(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, askMembersFor)
-	defer cancel()
-	_, _, err := r.site.ReadSelf(ctx)
-	return err == nil
 }
 
 // planWithdrawals refuses to add some patients to the earlier ones if any set that may have one of them could not then be reported on.
@@ -157,7 +135,7 @@ func planWithdrawals(holdings []holding, ids, earlier []string) (withdrawals []W
 			places, refusal := h.leaveOut(all, holdings)
 			row.Withdrawn, row.Most = len(places), h.mostWithdrawn()
 			if theirs, doubt := h.locate(ids, holdings); refusal != nil && (len(ids) == 0 || len(theirs) > 0 || doubt != nil) {
-				err = errors.Join(err, h.explain(refusal, places))
+				err = errors.Join(err, fmt.Errorf("%s: %w", h.Panel, refusal))
 			}
 		case h.enrolled:
 			err = errors.Join(err, fmt.Errorf("%s: %w", h.Panel, h.problem))
@@ -169,13 +147,6 @@ func planWithdrawals(holdings []holding, ids, earlier []string) (withdrawals []W
 		err = errors.Join(err, fmt.Errorf("no listed set has id number %d of the %d that were given; write it as the files' column of ids does", i+1, len(ids)))
 	}
 	return withdrawals, err
-}
-
-func (h holding) explain(refusal error, places []int) error {
-	if len(places) > 0 && !h.open {
-		return fmt.Errorf(`%s has not opened, so delete these patients from %s and run "tallyboard hospital enrol"`, h.Challenge, h.Path)
-	}
-	return fmt.Errorf("%s: %w", h.Panel, refusal)
 }
 
 // idsAmong returns those of some ids that the set may have. Without the set, it reads only its column of ids, and finds none if it cannot.

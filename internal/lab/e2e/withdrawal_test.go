@@ -122,6 +122,7 @@ func TestAWithdrawnPatientIsEnrolledInNoNewChallenge(t *testing.T) {
 	k, exact := newTask("sepsis", 5).withDefaults().withWithdrawals(), newTask("stroke", 5)
 	c := start(t, setup{tasks: []*task{k, exact}})
 	n := c.Hospitals[0]
+	c.scoreOver(5, c.submit(exact.linear(0))) // the command knows only the terms of sets that the node has served
 	c.fail("stroke/test: its terms let no patient withdraw", "hospital", "withdraw", "--config", n.Config(), "700", "stroke-0-1")
 	c.withdraw(n, "700")
 

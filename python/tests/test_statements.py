@@ -165,7 +165,8 @@ def test_trees_that_take_an_unseen_category_for_a_gap_need_no_word(up: Consortiu
 
 @pytest.mark.parametrize("kind", ["ordinal", "imputed", "lightgbm", "xgboost"])
 def test_a_listed_category_may_never_have_been_seen(up: Consortium, kind: str) -> None:
-    listed = ["Mask", "Ventilator", "None"]
+    # In the middle, XGBoost's splits name it although no record had it.
+    listed = ["Mask", "None", "Ventilator"] if kind == "xgboost" else ["Mask", "Ventilator", "None"]
     unknown = {"handle_unknown": "use_encoded_value", "unknown_value": -1}
     model = {
         "ordinal": encoded("support", OrdinalEncoder(categories=[listed], **unknown)),
@@ -324,11 +325,27 @@ def test_a_number_for_each_category_may_be_stated(up: Consortium) -> None:
     require_right(up, model, risks, **first_words(refusal(up, model, "takes support as a number"), "own_categories"))
 
 
-def test_codes_need_one_for_the_gaps_too(up: Consortium) -> None:
+@pytest.mark.parametrize("kind", ["forest", "one-hot", "boosting", "catboost"])
+def test_codes_need_one_for_the_gaps_too(up: Consortium, kind: str) -> None:
     numbers: dict[str | None, int] = {name: code for code, name in enumerate(EFFECTS["habit"])}
-    model, risks = fitted(forest(), lambda t: t[["age"]].assign(habit=t.habit.map(numbers).fillna(-1)))
+    makers: dict[str, Callable[[], Any]] = {
+        "forest": forest,
+        "one-hot": lambda: encoded("habit", one_hot()),
+        "boosting": lambda: HistGradientBoostingClassifier(max_iter=15, categorical_features=["habit"]),
+        "catboost": lambda: catboost("habit"),
+    }
+    model, risks = fitted(
+        makers[kind](), lambda t: t[["age"]].assign(habit=t.habit.map(numbers).fillna(-1).astype(int))
+    )
     refusal(up, model, "none for its gaps", own_categories={"habit": numbers})
     require_right(up, model, risks, own_categories={"habit": numbers | {None: -1}})
+
+
+def test_a_word_for_one_category_says_nothing_of_the_gaps(up: Consortium) -> None:
+    own: dict[str | None, str] = {"pipe": "cigar"}
+    model, risks = fitted(encoded("habit", one_hot()), lambda t: t[["age", "habit"]].replace(own).fillna("unknown"))
+    refusal(up, model, "none for its gaps", own_categories={"habit": own})
+    require_right(up, model, risks, own_categories={"habit": own | {None: "unknown"}})
 
 
 def test_a_first_category_that_was_read_as_a_gap_hides_no_sparse_matrix(up: Consortium) -> None:

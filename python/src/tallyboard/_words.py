@@ -66,6 +66,7 @@ def find(
 
     only_listed has those of which nothing shows that a record held them.
     A statement is whole: a category that it leaves out, and that the model lacks, is one that the model never saw.
+    But a gap is easily forgotten, so it is asked for where a word of the model's is left over.
     """
     own = [value for value in known if not pd.isna(value)]
     gap, has_gap = _gap(known, [word for word in own if word not in categories], imputer)
@@ -78,13 +79,19 @@ def find(
     words = _with_stated(
         Words([found.get(category, value) for category, value in pairs], gap), categories, stated or {}
     )
-    if stated is not None:
-        return words, None
     fills = list(imputer.statistics_) if getattr(imputer, "strategy", None) == "constant" else []
     strangers = [word for word in own if word not in [*found.values(), *fills, gap]]
     lacked: list[str | None] = [category for category in categories if category not in found]
     if may_be_missing and not (has_gap or any(word in fills for word in own)):
         lacked.append(None)
+    if stated is not None:
+        left_over = [word for word in strangers if word not in claimed]
+        if claimed and left_over and None in lacked and None not in stated:
+            return words, (
+                f"own_categories has words for {name}, and none for its gaps, while the model also knows "
+                f"{_listed(left_over)}. Add None: with its word or code for a gap, or None: None if it has none"
+            )
+        return words, None
     # Numbers of its own may be the challenge's, moved up or down, even if it lacks none.
     if strangers and (lacked or not is_text):
         in_doubt = lacked if is_text and not _are_numbers(strangers) else [*categories, *[None] * may_be_missing]

@@ -54,3 +54,10 @@ from the rest. With its usual splits the error was under 0.001, which hid it. So
 ## Not tried
 
 Files that R really wrote, PyTorch, Keras, DICOM, Parquet, polars, older releases of the libraries, macOS and Windows, challenges with noise beyond the tutorial's, and version 3's examples that need PyTorch.
+
+## A second independent test
+
+- **The gaps' code was asked for only where a model took the codes as numbers.** With a one-hot encoder on `cat.codes`, a statement without `None` was accepted, and XGBoost scored 0.660 for 0.681. Histogram boosting, and a word of the model's own for gaps, were accepted too.
+  A statement that names any word is now asked for the gaps', if the model knows no gap and has a word left over. `{}` still says that there is none.
+- **The test of 2259c210's change for XGBoost passed without it.** With the unseen category last, no split names it. It is now in the middle, and the test fails without the fix. The other tests of that commit and of 3dcc5579 that were tried fail without them.
+- Sixteen neighbouring models, with listed and ordered dtypes, pipelines and target encoders, gave their library's figures at once or with the words that were asked for. One of them, a calibrated XGBoost, was refused for good.

@@ -11,7 +11,7 @@ An independent test, which wrote none of the code, tried to break them by readin
 | An old sum that was just over the limit could lose its cover. A model's new score then took a hospital from 77% to 99.7%. | the search, and a case of ten hospitals | 5aac9d56 |
 | `hospital withdraw` called the members whenever a listed challenge had yet to open, so they saw when it ran. | `strace` on a real hospital: two connections, and none without that challenge | 61f6d865 |
 | The page gave today's threshold as if for good, though a removal lowers it for past reports. It promised withdrawals from a training set that allows none. | read beside `hospital check`'s own findings | 4229f4c7 |
-| `final shortlist` read the board before it asked whether that was complete. | read only; the new order has no test | f1935804 |
+| `final shortlist` read the board before it asked whether that was complete. | read only | f1935804 |
 | The outside judge faulted *refused-sets* for an accuracy that was rightly left out. It went by honest noise, 0.033, and not by the noise that is allowed for. | the scenario | 2e89e6f6; it now also faults a figure that is shown past that limit |
 
 ## What is left
@@ -20,7 +20,6 @@ An independent test, which wrote none of the code, tried to break them by readin
 - The migration stops more than privacy needs. In 38 of the 1,200, it excludes hospitals though it finds none exposed; that was 83 before the fix. It excludes from all challenges on the records at once, and goes by subgroups' ranges.
   Nor does it look at models: if each that has a narrow score also has a full one, joining the cells would show nothing new.
 - A hospital that cannot write its witness warns and reports, as in version 3. Promise 1142 had not said so, and now does.
-- A withdrawal still calls the members if a set that the data folder has never served has the patient, or has no ids.
 - Three mistakes get only the classifier's advice: a flag written as 1 and 2, a 0 for a missing value in 97% of rows, and Fahrenheit in 40% of rows.
 
 ## The search
@@ -70,3 +69,13 @@ All were read, with the changed promises. Panels that stood at the old limit sta
 
 Real losses of power, and snapshots of block devices. F380, and F731 beyond its tests, were only read. The search had no comparisons, no noise, and no histories of versions 1 and 2. No real hospital's records were used,
 no memo was timed on a network, and the hospital's guide was followed only through its test and `up`. No set was corrected by hand.
+
+## A second independent test
+
+It took each of e9021eb2, 5aac9d56 and 61f6d865 out again, and their tests failed.
+
+- **A withdrawal still showed its time, under the defaults.** It called the members, under the hospital's key, if a set that the node had yet to serve had the patient or no ids. It now asks no member: `enrolment.AWithdrawalAsksNoMember`.
+  The price is that it cannot refuse over such a set. The patient is withdrawn, the command says to delete the row if the challenge has not opened, and the node stops a set whose terms cannot leave the patient out. That was already so with no member in reach.
+  To keep unserved sets' terms in the data folder would give the refusal back, and was not built. One test on real nodes now has a score before it expects that refusal.
+- **The shortlist's order has a test,** which fails without it. A first try, with a pending score, passed either way: the fault needs a second score that begins after the pending ones were counted.
+- **The migration's exclusions held** under reading and 3,000 drawn histories of the cohorts' own property test. No new state of version 3 was made, so shared records were only read.

@@ -86,3 +86,10 @@ Two first runs from version 1 failed in the script, which gave `submit` a flag t
 
 A running member that lies, and a state that the rules cannot migrate, have only unit tests. No kill left heights that needed the old program to level them, or was shown to fall on a change that was ready.
 Nor did any run have a panel that loses only some hospitals, images, unproved models, workers, shared records, a shortlist, the Python package, over seven members or over 100 scores.
+
+## A second independent test
+
+The tests of 0646ba83 and 3b326f39 fail without them, and no new fault was shown. Each of six kinds of file in an old ledger was altered, and then removed. Eleven cases opened, or named the real folder and left no copy; a harmed log did not pass for intact.
+An altered table ends the process with the right cure, and the next start removes that copy.
+
+By reading only: a liar that is left out may hold the last signature of the members' own plan, and show it to one member while the others take the operators'. Each honest member enters only one, so only one can have a quorum, but the odd member would have to start on an empty folder.

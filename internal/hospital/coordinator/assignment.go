@@ -199,7 +199,7 @@ func (a *assignment) send(ctx context.Context, report *worker.Report, consent de
 
 // witness returns once the hospital will remember, whatever becomes of it, that the ledger had got to a height. No report on what it asked then may leave sooner.
 func (c *coordinator) witness(height uint64) error {
-	err := c.History.Witness(height, c.Log)
+	err := c.History.Witness(height)
 	if err != nil {
 		// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
 		c.Fail(fmt.Errorf("noting how far the ledger has got; check that the disk is sound and has room, then restart: %w", err))

@@ -38,7 +38,7 @@ type Parts struct {
 // History is what a coordinator needs of a [history.Memory].
 type History interface {
 	// Witness returns once a height is on disk, in the data folder and outside it.
-	Witness(height uint64, log *slog.Logger) error
+	Witness(height uint64) error
 	Hangs() bool
 }
 

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"log/slog"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
@@ -85,5 +84,5 @@ func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 
 type fakeHistory struct{ hangs bool }
 
-func (fakeHistory) Witness(uint64, *slog.Logger) error { return nil }
-func (h fakeHistory) Hangs() bool                      { return h.hangs }
+func (fakeHistory) Witness(uint64) error { return nil }
+func (h fakeHistory) Hangs() bool        { return h.hangs }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -15,8 +16,8 @@ import (
 // keepSeenEvery is the most that a hospital forgets, if it is killed, of the history since its last report.
 const keepSeenEvery = 5 * time.Second
 
-// Guard keeps the newest checkpoint on disk, and stops the hospital if the ledger forks, or
-// moves to rules that this program does not know.
+// Guard keeps the newest checkpoint on disk, and stops the hospital if its witness cannot be written,
+// or if the ledger forks or moves to rules that this program does not know.
 //
 // A forked ledger has forgotten some of the cohorts that were decrypted and some of the privacy budget
 // that was spent. Reporting to it could expose this hospital, so only its operator can decide to go on.
@@ -39,7 +40,9 @@ func (m *Memory) Guard(ctx context.Context, log *slog.Logger, fail func(error)) 
 		if !m.checked.Load() {
 			continue // the folder must not come to look as if it knew of what followed a restore
 		}
-		if err := m.keep(log); err != nil {
+		if err := m.keep(); errors.Is(err, errNoWitness) {
+			fail(err)
+		} else if err != nil {
 			log.Warn("after a restart, a fork of the ledger could go unnoticed", "error", err)
 		}
 	}

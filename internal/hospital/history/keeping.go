@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -23,9 +22,11 @@ const (
 	hungAfter = 3 * time.Second
 )
 
+var errNoWitness = errors.New("a hospital does not report without its witness, by which it notices a restored snapshot of its disk")
+
 // Witness returns once the folder and the witness know of a height at which the ledger has asked for a report.
 // Call it before that report leaves. Reports that wait together share one write.
-func (m *Memory) Witness(height uint64, log *slog.Logger) error {
+func (m *Memory) Witness(height uint64) error {
 	if m.witnessed.Load() >= height {
 		return nil
 	}
@@ -37,14 +38,13 @@ func (m *Memory) Witness(height uint64, log *slog.Logger) error {
 	defer m.hungAt.Store(nil)
 	newest := m.site.Certificate.Load() // first, so that the folder gets at least its height
 	noFolder, noWitness := m.testify(newest)
+	m.hasBegunWitness = noFolder == nil && noWitness == nil
 	if noFolder != nil {
 		return noFolder
 	}
-	m.hasBegunWitness = noWitness == nil
 	if noWitness != nil {
-		m.noWitness.Do(func() {
-			log.Warn("the witness cannot be written, so a restored snapshot of this hospital's disk could go unnoticed; set witness to a folder on another disk", "error", noWitness)
-		})
+		return fmt.Errorf("%w (%w); let it write to the folder %s, or set witness at the top of its settings to a folder that it can write, best on another disk; "+
+			"under systemd, that folder must be in the unit's StateDirectory or ReadWritePaths", errNoWitness, noWitness, filepath.Dir(m.site.Witness))
 	}
 	m.witnessed.Store(heightOf(newest))
 	return nil
@@ -126,9 +126,9 @@ func (m *Memory) keepSeen() error {
 }
 
 // keep is for a hospital between reports.
-func (m *Memory) keep(log *slog.Logger) error {
+func (m *Memory) keep() error {
 	if newest := m.site.Certificate.Load(); newest != m.keptCertificate {
-		if err := m.Witness(heightOf(newest), log); err != nil {
+		if err := m.Witness(heightOf(newest)); err != nil {
 			return err
 		}
 		if err := durable.WriteFile(filepath.Join(m.site.Data, certificateFile), wire.Encode(newest), 0o600); err != nil {

@@ -48,7 +48,6 @@ type Memory struct {
 	hasBegunWitness bool          // under witnessing: this process has synced its name, and every write since
 	witnessed       atomic.Uint64 // the height that this process last wrote there
 	hungAt          atomic.Pointer[time.Time]
-	noWitness       sync.Once
 }
 
 // Open reads the data folder, before the site has asked the members anything. Only the node owns the folder.

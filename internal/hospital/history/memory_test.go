@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -47,7 +48,7 @@ func (h *home) seeABlock(m *Memory) uint64 {
 	return at.Height
 }
 
-func (h *home) report(m *Memory) { lt.Must(0, m.Witness(h.seeABlock(m), slog.Default())) }
+func (h *home) report(m *Memory) { lt.Must(0, m.Witness(h.seeABlock(m))) }
 
 func TestAKilledNodeOfVersion2RecallsItsLastReport(t *testing.T) {
 	h := newHome(t)
@@ -135,7 +136,7 @@ func TestOnlyOneWritesOwnTimeMakesADiskHung(t *testing.T) {
 	lt.Must(0, errors.Join(os.Remove(h.witness), syscall.Mkfifo(h.witness, 0o600)))
 	m.witnessing.Lock() // as an earlier report's slow write would
 	var reporting sync.WaitGroup
-	reporting.Go(func() { h.report(m) })
+	reporting.Go(func() { ht.WantError(t, m.Witness(h.seeABlock(m)), "without its witness") }) // a pipe cannot be synced
 	time.Sleep(50 * time.Millisecond)
 	turn := time.Now()
 	if m.hungAt.Load() != nil {
@@ -157,13 +158,35 @@ func TestOnlyOneWritesOwnTimeMakesADiskHung(t *testing.T) {
 	}
 }
 
+func TestAHospitalThatCannotWriteItsWitnessReportsNothingAndStops(t *testing.T) {
+	for _, hasReported := range []bool{false, true} {
+		h := newHome(t)
+		m := h.start()
+		m.checked.Store(true)
+		if hasReported {
+			h.report(m)
+		}
+		folder := filepath.Dir(h.witness)
+		lt.Must(0, errors.Join(os.RemoveAll(folder), os.WriteFile(folder, nil, 0o600))) // not even root can write under a file
+		height := h.seeABlock(m)
+		for range 2 {
+			ht.WantError(t, m.Witness(height), "let it write to the folder "+folder)
+		}
+		stopped, fail := context.WithCancelCause(t.Context())
+		ended, end := context.WithCancel(t.Context())
+		end() // so that it keeps what it has seen just once
+		m.Guard(ended, slog.Default(), fail)
+		ht.WantError(t, context.Cause(stopped), "without its witness")
+	}
+}
+
 // P80
 func TestAWitnessShowsASnapshotAndKeepsTheProofOfWhatItLacks(t *testing.T) {
 	h, snapshot := newHome(t), t.TempDir()
 	seeABlock := func() {
 		m := h.start()
 		h.seeABlock(m)
-		lt.Must(0, errors.Join(m.keep(slog.Default()), original.Stamp(h.dir)))
+		lt.Must(0, errors.Join(m.keep(), original.Stamp(h.dir)))
 	}
 	seeABlock()
 	lt.Must(0, errors.Join(os.CopyFS(snapshot, os.DirFS(h.dir)), original.Stamp(snapshot)))

@@ -90,10 +90,14 @@ func (h *Health) checkDisk(ctx context.Context) error {
 	return disks.Wait()
 }
 
-// touch changes and syncs only a file's times. It matters only if it hangs: a witness that is missing or refuses a write holds no work up.
+// touch changes and syncs only a file's times. One that is missing is made when it is next needed.
 func touch(path string) error {
-	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-		_ = errors.Join(os.Chtimes(path, time.Time{}, time.Now()), file.Sync(), file.Close())
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err == nil {
+		err = errors.Join(os.Chtimes(path, time.Time{}, time.Now()), file.Sync(), file.Close())
 	}
-	return nil
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
 }

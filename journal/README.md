@@ -219,6 +219,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-memo-on-the-ledger](2027-01-09-a-memo-on-the-ledger.md) | how a restored hospital finds that it has forgotten a withdrawal |
 | [a-withdrawal-waits-for-its-memo](2027-01-10-a-withdrawal-waits-for-its-memo.md) | why the command waits for a routine memo, and reports no longer do |
 | [one-sync-before-a-report](2027-01-10-one-sync-before-a-report.md) | why a report carries its own seed, and how the folder and the witness are synced at once |
+| [the-syncs-checked](2027-01-10-the-syncs-checked.md) | an independent test with aimed losses of power and held commitments, and why a hospital stops without its witness |
 | [three-syncs-in-a-block](2027-01-10-three-syncs-in-a-block.md) | how a log, its note and the witness are synced at once, and what each crash leaves |
 | [a-member-holds-what-waits](2027-01-10-a-member-holds-what-waits.md) | commitments with no timer, reads at a near member, and an index in place of a team's history |
 | [a-hospital-waits-quietly](2027-01-10-a-hospital-waits-quietly.md) | why a hospital asks for a coin once, and watches consent only while bytes are on its machine |

@@ -83,3 +83,7 @@ Members logged `error adding vote` 24 times, and one more message that they coul
 
 Torn sectors, which the images do not make. Liars during a loss of power, and 12 members. A cut at a hospital while a patient withdraws there. A snapshot of a whole disk together with a cut.
 An overtaken recovery and near reads were only read. A stale read would have shown only in the drawn workloads.
+
+## The saved fault workloads
+
+At `4f8682f9`, the 26 saved workloads with up to 12 members ran once each, three at a time on 14 shared cores, and all passed. The four with 22 members did not run.

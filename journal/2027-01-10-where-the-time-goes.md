@@ -129,7 +129,7 @@ The medians differ by 1.15 times, and the ranges overlap. A hospital's peak grew
 
 | what | the measurement | the next step |
 | --- | --- | --- |
-| Capacity at the peak | At 11.7 a second on Zen 4, members are 7% to 24% idle, and a starved hospital's queue never empties. | Cheaper proofs, and less of a member's time in the kernel, which is nearly a third of what it uses. |
+| Capacity at the peak | At 11.7 a second on Zen 4, members are 7% to 24% idle, and a starved hospital's queue never empties. | Cheaper proofs, and less of a member's time in the kernel, which is about a third of what it uses. |
 | The wait for the coin | 0.51 s, where five hops and two syncs take 0.22. | Commitments in the block that saves the submission. |
 | The wait for the seal | 0.38 s from the last vouch, where four hops and two syncs take 0.18. | Vouches that miss fewer proposals. |
 | The start | 0.29 s, where two hops and a sync take 0.09. | Part of it is a team's first connection, which we have not timed apart. |

@@ -38,6 +38,11 @@ func (m *Memory) Witness(height uint64) error {
 	defer m.hungAt.Store(nil)
 	newest := m.site.Certificate.Load() // first, so that the folder gets at least its height
 	noFolder, noWitness := m.testify(newest)
+	if noFolder == nil && noWitness != nil && m.hasBegunWitness {
+		// After a failed sync nobody knows what the log holds, but a new one may still be written whole.
+		m.hasBegunWitness = false
+		noFolder, noWitness = m.testify(newest)
+	}
 	m.hasBegunWitness = noFolder == nil && noWitness == nil
 	if noFolder != nil {
 		return noFolder

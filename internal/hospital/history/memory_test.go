@@ -158,6 +158,21 @@ func TestOnlyOneWritesOwnTimeMakesADiskHung(t *testing.T) {
 	}
 }
 
+func TestAWitnessWhoseSyncFailsIsWrittenWhole(t *testing.T) {
+	h := newHome(t)
+	m := h.start()
+	m.checked.Store(true)
+	h.report(m)
+	lt.Must(0, errors.Join(os.Remove(h.witness), syscall.Mkfifo(h.witness, 0o600))) // a pipe takes writes, and fails every sync
+	reader := lt.Must(os.OpenFile(h.witness, os.O_RDWR, 0))
+	defer reader.Close()
+	height := h.seeABlock(m)
+	lt.Must(0, m.Witness(height))
+	if kept := WitnessedHeight(h.witness); kept != height {
+		t.Errorf("the witness has height %d, and not %d", kept, height)
+	}
+}
+
 func TestAHospitalThatCannotWriteItsWitnessReportsNothingAndStops(t *testing.T) {
 	for _, hasReported := range []bool{false, true} {
 		h := newHome(t)

@@ -73,6 +73,8 @@ SLOWNESS := $(shell echo $$(( (31 + $$(nproc)) / $$(nproc) )))
 export LIMIT_SECONDS ?= $(shell echo $$(( 44 * 60 * $(SLOWNESS) )))
 export GO_SECONDS ?= $(shell echo $$(( 30 * 60 * $(SLOWNESS) )))
 PYTHON_SECONDS ?= $(shell echo $$(( 10 * 60 * $(SLOWNESS) )))
+# Property tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
+export RAPID_SEED ?= 1
 GO_TEST := go test -timeout $(GO_SECONDS)s
 RUN_EXAMPLE := timeout --foreground -s ABRT $(PYTHON_SECONDS) $(VENV)/bin/python -X faulthandler
 

@@ -1,6 +1,7 @@
 package cohort
 
 import (
+	"flag"
 	"slices"
 	"testing"
 
@@ -24,6 +25,15 @@ func churn(t *rapid.T, r Rule, h History, absences int) (_ History, sums [][]int
 
 // The history is made as if the hospitals were of one size, which keeps K and breaks the limit.
 func TestSumsOnAnInheritedHistoryExposeNothingMore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("draws thousands of panels")
+	}
+	// Six panels go on for ten that end, and it takes this many draws to tell that from five.
+	checks := flag.Lookup("rapid.checks").Value
+	defer checks.Set(checks.String())
+	if err := checks.Set("6000"); err != nil {
+		t.Fatal(err)
+	}
 	var goneOn, ended int
 	rapid.Check(t, func(t *rapid.T) {
 		r := Rule{K: 5, Records: rapid.SliceOfN(rapid.OneOf(rapid.Uint64Range(20, 100), rapid.Uint64Range(20, 100), rapid.Uint64Range(20, 1000)), 10, 30).Draw(t, "records")}

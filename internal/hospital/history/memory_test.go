@@ -136,7 +136,7 @@ func TestOnlyOneWritesOwnTimeMakesADiskHung(t *testing.T) {
 	lt.Must(0, errors.Join(os.Remove(h.witness), syscall.Mkfifo(h.witness, 0o600)))
 	m.witnessing.Lock() // as an earlier report's slow write would
 	var reporting sync.WaitGroup
-	reporting.Go(func() { ht.WantError(t, m.Witness(h.seeABlock(m)), "without its witness") }) // a pipe cannot be synced
+	reporting.Go(func() { lt.Must(0, m.Witness(h.seeABlock(m))) })
 	time.Sleep(50 * time.Millisecond)
 	turn := time.Now()
 	if m.hungAt.Load() != nil {

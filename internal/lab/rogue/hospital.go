@@ -186,7 +186,7 @@ func (h *rogueHospital) skew(f *form.Form, noise []uint64) {
 	}
 	clear(noise)
 	for cell := 0; cell < len(noise); cell += len(f.Spec.Targets[0].Classes) + 1 {
-		noise[cell] = form.WidthOf(f.Spec, f.Tally.NoiseWidth).Bound()
+		noise[cell] = form.WidthOf(f.Spec, f.Tally).Bound()
 	}
 }
 

@@ -39,7 +39,16 @@ func SizeNoise(spec *wire.ChallengeSpec, hospitals int) Sizing {
 
 // SizeFinalNoise is SizeNoise for a final. Its one cohort can lose more hospitals, since each must report on every finalist.
 func SizeFinalNoise(spec *wire.ChallengeSpec, hospitals, finalists int) Sizing {
+	if spec.SealedFinal {
+		return SizeSealedNoise(spec, OwnBudget(spec.Noise)/uint64(finalists), hospitals)
+	}
 	return SizeNoiseFor(spec, OwnBudget(spec.Noise)/uint64(finalists), hospitals/2)
+}
+
+// SizeSealedNoise is SizeNoiseFor in a sealed final, which has no second try and so keeps little slack. Under 20 hospitals it is for them all.
+// Among more, one is always away, and to let a twentieth go costs 3% more noise where a widening would cost all the work again.
+func SizeSealedNoise(spec *wire.ChallengeSpec, share uint64, hospitals int) Sizing {
+	return SizeNoiseFor(InPhase(spec, true), share, hospitals-hospitals/20)
 }
 
 // SizeNoiseFor returns the sizing of noise that costs a share of the budget, if so many hospitals add it.
@@ -52,9 +61,9 @@ func SizeNoiseFor(spec *wire.ChallengeSpec, share uint64, hospitals int) Sizing 
 	return Sizing{Share: share, Hospitals: hospitals, Width: widthFor(share, Layout(spec).CountsPerRecord(), hospitals)}
 }
 
-// PromisedScores returns how many submissions a challenge's budget is for.
+// PromisedScores returns how many submissions a challenge's budget is for. With no leaderboard, that is a finalist for each team.
 func PromisedScores(noise *wire.Noise) uint64 {
-	return uint64(noise.Teams) * uint64(noise.ScoresPerTeam)
+	return uint64(noise.Teams) * uint64(max(noise.ScoresPerTeam, 1))
 }
 
 // ShareOfBudget returns what one of the scores that were promised may cost.
@@ -83,7 +92,9 @@ func CheckNoise(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("the noise's delta must be from %g to %g", privacy.MinScoreDelta, privacy.MaxDelta)
 	case noise.Teams < 1 || noise.Teams > MaxTeams:
 		return fmt.Errorf("the noise's teams must be from 1 to %d", MaxTeams)
-	case noise.ScoresPerTeam < 1 || noise.ScoresPerTeam > maxScoresPerTeam:
+	case spec.NoBoard && noise.ScoresPerTeam > 0:
+		return errors.New("with no leaderboard, the noise's scores_per_team must be 0")
+	case (noise.ScoresPerTeam < 1 && !spec.NoBoard) || noise.ScoresPerTeam > maxScoresPerTeam:
 		return fmt.Errorf("the noise's scores_per_team must be from 1 to %d", maxScoresPerTeam)
 	case noise.Study && !MayBeStudy(noise):
 		return errNoStudy
@@ -99,7 +110,7 @@ func CheckNoise(spec *wire.ChallengeSpec) error {
 
 // SealCost returns what a tally with noise costs over a cohort of so many hospitals.
 func SealCost(spec *wire.ChallengeSpec, t *wire.Tally, hospitals int) uint64 {
-	return WidthOf(spec, t.NoiseWidth).Cost(Layout(spec).CountsPerRecord(), hospitals)
+	return WidthOf(spec, t).Cost(Layout(spec).CountsPerRecord(), hospitals)
 }
 
 // WholeBudget is all of it, in thousandths.

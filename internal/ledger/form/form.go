@@ -99,7 +99,7 @@ func (f *Form) expected() (none tally.SentReport, _ error) {
 	e := f.Enrolment
 	context := f.Context()
 	if f.Job == nil {
-		if err := CheckWidth(f.Spec, f.Tally.NoiseWidth); err != nil {
+		if err := CheckWidth(TermsOf(f.Spec, f.Tally), f.Tally.NoiseWidth); err != nil {
 			return none, err
 		}
 		layout, err := f.Layout()
@@ -117,8 +117,8 @@ func (f *Form) expected() (none tally.SentReport, _ error) {
 		if FormatOf(f.Tally).Slack {
 			layout.AddSlack(statement, e.Records)
 		}
-		layout.AddNoise(statement, WidthOf(f.Spec, f.Tally.NoiseWidth))
-		return tally.SentReport{Statement: statement, Decrypted: layout.Decrypted(), Noised: layout.NoisedPlaces(), Adjustments: layout.FirstAdjustment(e.Records), Units: layout.Units(WidthOf(f.Spec, f.Tally.NoiseWidth)), Hospital: e.Key}, nil
+		layout.AddNoise(statement, WidthOf(f.Spec, f.Tally))
+		return tally.SentReport{Statement: statement, Decrypted: layout.Decrypted(), Noised: layout.NoisedPlaces(), Adjustments: layout.FirstAdjustment(e.Records), Units: layout.Units(WidthOf(f.Spec, f.Tally)), Hospital: e.Key}, nil
 	}
 	plan, err := f.Plan()
 	if err != nil {

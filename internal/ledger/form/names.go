@@ -25,6 +25,19 @@ func ChallengeOf(panel string) string {
 // HasFinal reports whether a challenge ends with a final.
 func HasFinal(spec *wire.ChallengeSpec) bool { return spec.FinalPatienceMs != 0 }
 
+// PanelOfFinal returns the panel on which a challenge's finalists are scored. With no leaderboard, the test sets serve the final.
+func PanelOfFinal(spec *wire.ChallengeSpec) string {
+	if spec.NoBoard {
+		return TestPanel(spec.Name)
+	}
+	return FinalPanel(spec.Name)
+}
+
+// IsFinal reports whether that is this one of the challenge's panels.
+func IsFinal(panel string, spec *wire.ChallengeSpec) bool {
+	return strings.HasSuffix(panel, "/final") || (spec.GetNoBoard() && strings.HasSuffix(panel, "/test"))
+}
+
 // SubmissionOf returns what the team signed for a tally. The rules checked that signature.
 func SubmissionOf(t *wire.Tally) (*wire.Submission, error) {
 	return wire.Decode[wire.Submission](t.GetSubmission().GetPayload())

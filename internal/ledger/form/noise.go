@@ -29,7 +29,7 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {
 		return nil
 	}
-	layout, width := ShapeOf(f.Spec, f.Tally), WidthOf(f.Spec, f.Tally.NoiseWidth)
+	layout, width := ShapeOf(f.Spec, f.Tally), WidthOf(f.Spec, f.Tally)
 	own := layout.SumWidths(width)
 	if layout.IsPair() {
 		own = layout.NoiseWidths(width)

@@ -57,11 +57,13 @@ func CanPair(spec *wire.ChallengeSpec) error { return canPairIn(spec, PairLayout
 
 func canPairIn(spec *wire.ChallengeSpec, l counts.Layout) error {
 	switch {
+	case spec.NoBoard:
+		return errors.New("two models cannot be compared in this challenge, since it scores nothing before its final")
 	case !slices.ContainsFunc(l.Tables, func(t target.Table) bool { return t.Kind != target.Idle }):
 		return errors.New("two models cannot be compared in this challenge, since none of its targets gives each patient a score")
 	case l.Validate() != nil:
 		return errors.New("two models cannot be compared in this challenge, since it has too many classes, targets or subgroups for one report")
-	case checkSumsIn(spec, l) != nil:
+	case spec.Noise != nil && onBoard(spec, l).check(spec) != nil:
 		return errors.New("two models cannot be compared in this challenge, since its noise is too wide")
 	}
 	return nil

@@ -21,16 +21,26 @@ func HasFinalBins(spec *wire.ChallengeSpec) bool {
 	return slices.ContainsFunc(spec.Targets, func(t *wire.Target) bool { return t.FinalBins != 0 })
 }
 
-// InPhase returns a challenge's terms with the numbers of bins of its leaderboard, or of its final. The caller must not change them.
+// InPhase returns a challenge's terms with the bins and the kind of noise of its leaderboard, or of its final. The caller must not change them.
+// A sealed final has a study's noise, whatever the number of its finalists.
 func InPhase(spec *wire.ChallengeSpec, final bool) *wire.ChallengeSpec {
-	if !final || !HasFinalBins(spec) {
+	becomesStudy := spec.SealedFinal && spec.Noise != nil && !spec.Noise.Study
+	if !final || !(becomesStudy || HasFinalBins(spec)) {
 		return spec
 	}
 	spec = proto.CloneOf(spec)
+	if becomesStudy {
+		spec.Noise.Study = true
+	}
 	for _, t := range spec.Targets {
 		t.Bins, t.FinalBins = cmp.Or(t.FinalBins, t.Bins), 0
 	}
 	return spec
+}
+
+// TermsOf is [InPhase] for the phase that a tally is in.
+func TermsOf(spec *wire.ChallengeSpec, t *wire.Tally) *wire.ChallengeSpec {
+	return InPhase(spec, t.Entered != 0)
 }
 
 // LayoutIn returns the layout of the reports on a submission that brings these bins, in one phase.
@@ -55,7 +65,7 @@ func ShapeOf(spec *wire.ChallengeSpec, t *wire.Tally) counts.Layout {
 	if IsPair(t) {
 		return PairLayout(spec)
 	}
-	return Layout(InPhase(spec, t.Entered != 0))
+	return Layout(TermsOf(spec, t))
 }
 
 // LayoutOfRow is [LayoutOf] for a published score.
@@ -93,11 +103,11 @@ func checkFinalBins(spec *wire.ChallengeSpec) error {
 		return nil
 	}
 	lacksBins := func(t *wire.Target) bool { return t.FinalBins != 0 && t.Bins == 0 }
-	if !HasFinal(spec) || spec.PerRecord || slices.ContainsFunc(spec.Targets, lacksBins) {
-		return errors.New("final_bins is for a target with bins, in a challenge that has a final and is not per_record")
+	if !HasFinal(spec) || spec.NoBoard || spec.PerRecord || slices.ContainsFunc(spec.Targets, lacksBins) {
+		return errors.New("final_bins is for a target with bins, in a challenge that has both a leaderboard and a final, and is not per_record")
 	}
 	final := InPhase(spec, true)
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTargets, checkColumns, checkGroupings, CheckNoise, checkInference} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTargets, checkColumns, checkGroupings, checkInference} {
 		if err := check(final); err != nil {
 			return fmt.Errorf("in the final, %w", err)
 		}

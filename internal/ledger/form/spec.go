@@ -268,6 +268,8 @@ func checkTimes(spec *wire.ChallengeSpec) error {
 		return errors.New("it must close after it opens")
 	case spec.FinalShortlist > MaxShortlist || (spec.FinalShortlist > 0 && !HasFinal(spec)):
 		return fmt.Errorf("final_shortlist is for a challenge with a final, and is at most %d", MaxShortlist)
+	case (spec.SealedFinal && !HasFinal(spec)) || (spec.NoBoard && !spec.SealedFinal):
+		return errors.New("a challenge with no leaderboard needs a sealed final, and that needs a close")
 	case !HasFinal(spec):
 	case spec.ClosesMs == 0:
 		return errors.New("a final starts at the close, so set closes")

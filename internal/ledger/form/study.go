@@ -11,9 +11,9 @@ import (
 // A study is a challenge of fewer than privacy.FewestScores scores, whose noise is Gaussian. No limit holds one of its scores
 // to a part of the budget. The account, the seal and the widening are those of any challenge.
 
-// WidthOf returns the noise of a score's tally that states this width.
-func WidthOf(spec *wire.ChallengeSpec, stated uint32) privacy.Width {
-	return counts.Layout{Study: spec.Noise.GetStudy()}.Width(stated)
+// WidthOf returns the noise of a score's tally.
+func WidthOf(spec *wire.ChallengeSpec, t *wire.Tally) privacy.Width {
+	return counts.Layout{Study: TermsOf(spec, t).Noise.GetStudy()}.Width(t.NoiseWidth)
 }
 
 // MayBeStudy reports whether a budget is for few enough scores.

@@ -11,36 +11,66 @@ import (
 
 // A record adds up to thousands to the sum of a loss, and the noise is as much wider. These limits keep every such sum provable and decryptable.
 
-// widestNoise returns the greatest width that a tally can have, on the leaderboard or in the final: that for the smallest cohort.
-func widestNoise(spec *wire.ChallengeSpec) privacy.Width { return SizeNoise(spec, 0).Width }
+// A noisyLayout is that of some of a challenge's reports, with the greatest width that they can have: that for the smallest cohort.
+type noisyLayout struct {
+	counts.Layout
+	widest privacy.Width
+}
+
+// onBoard is for a leaderboard's reports. Its width is also above that of a final which is not sealed.
+func onBoard(spec *wire.ChallengeSpec, layout counts.Layout) noisyLayout {
+	return noisyLayout{layout, SizeNoise(spec, 0).Width}
+}
+
+// noisyLayouts returns those of a challenge's single models.
+func noisyLayouts(spec *wire.ChallengeSpec) (layouts []noisyLayout) {
+	if !spec.NoBoard {
+		layouts = append(layouts, onBoard(spec, Layout(spec)))
+	}
+	if spec.SealedFinal {
+		layouts = append(layouts, noisyLayout{Layout(InPhase(spec, true)), SizeFinalNoise(spec, 0, int(spec.Noise.Teams)).Width})
+	}
+	return layouts
+}
+
+// mostRecords returns how many so many hospitals may have together, if no count or sum may pass a limit.
+func (l noisyLayout) mostRecords(limit uint64, hospitals int) uint64 {
+	return min(l.MostSummed(limit, l.widest, hospitals), l.MostCounted(limit, l.widest, hospitals))
+}
 
 // MostRecordsInAll returns how many records so many hospitals may enrol together, for a challenge's leaderboard or for its final.
 func MostRecordsInAll(spec *wire.ChallengeSpec, hospitals int) uint64 {
 	if spec.Noise == nil {
 		return Layout(spec).MostSummed(tally.MaxCount, 0, hospitals)
 	}
-	width := widestNoise(spec)
-	mostIn := func(l counts.Layout) uint64 {
-		return min(l.MostSummed(tally.MaxCount, width, hospitals), l.MostCounted(tally.MaxCount, width, hospitals))
+	layouts, most := noisyLayouts(spec), uint64(tally.MaxCount)
+	if CanPair(spec) == nil {
+		layouts = append(layouts, onBoard(spec, PairLayout(spec)))
 	}
-	if CanPair(spec) != nil {
-		return mostIn(Layout(spec))
+	for _, l := range layouts {
+		most = min(most, l.mostRecords(tally.MaxCount, hospitals))
 	}
-	return min(mostIn(Layout(spec)), mostIn(PairLayout(spec)))
+	return most
 }
 
-func checkSums(spec *wire.ChallengeSpec) error { return checkSumsIn(spec, Layout(spec)) }
-
-// checkSumsIn leaves at least half of what can be decrypted to the records, in the smallest cohort.
-func checkSumsIn(spec *wire.ChallengeSpec, layout counts.Layout) error {
+func checkSums(spec *wire.ChallengeSpec) error {
 	if spec.Noise == nil {
 		return nil
 	}
-	width := widestNoise(spec)
-	if layout.MostSummed(tally.MaxBound, width, 1) == 0 || layout.MostSummed(tally.MaxCount/2, width, int(spec.MinHospitals)) == 0 {
+	for _, l := range noisyLayouts(spec) {
+		if err := l.check(spec); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check leaves at least half of what can be decrypted to the records, in the smallest cohort.
+func (l noisyLayout) check(spec *wire.ChallengeSpec) error {
+	if l.MostSummed(tally.MaxBound, l.widest, 1) == 0 || l.MostSummed(tally.MaxCount/2, l.widest, int(spec.MinHospitals)) == 0 {
 		return errors.New("the noise is too wide for the steps of a loss; give that fewer steps, or allow fewer scores")
 	}
-	if layout.MostCounted(tally.MaxBound, width, 1) == 0 || layout.MostCounted(tally.MaxCount/2, width, int(spec.MinHospitals)) == 0 {
+	if l.mostRecords(tally.MaxBound, 1) == 0 || l.mostRecords(tally.MaxCount/2, int(spec.MinHospitals)) == 0 {
 		return errors.New("the noise is too wide to decrypt; raise its epsilon, or allow fewer scores")
 	}
 	return nil

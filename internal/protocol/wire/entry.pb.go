@@ -2080,10 +2080,13 @@ type ChallengeSpec struct {
 	PatienceMs         uint32      `protobuf:"varint,4100,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`                         // how long a hospital can be absent before it is gone; 0 for six hours
 	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
 	FinalShortlist     uint32      `protobuf:"varint,2701,opt,name=final_shortlist,json=finalShortlist,proto3" json:"final_shortlist,omitempty"`             // if not 0, the final waits for its organiser to name at most so many teams
-	Noise              *Noise      `protobuf:"bytes,80,opt,name=noise,proto3" json:"noise,omitempty"`                                                        // unset if scores are exact counts
-	SameRecordsAs      string      `protobuf:"bytes,220,opt,name=same_records_as,json=sameRecordsAs,proto3" json:"same_records_as,omitempty"`                // the first challenge on these records, if this is a later one
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Its finalists share the whole of the final's budget, with Gaussian noise, and each gets a rank. What the leaderboard does not score is saved for it.
+	SealedFinal   bool   `protobuf:"varint,2740,opt,name=sealed_final,json=sealedFinal,proto3" json:"sealed_final,omitempty"`
+	NoBoard       bool   `protobuf:"varint,2741,opt,name=no_board,json=noBoard,proto3" json:"no_board,omitempty"`                   // nothing is scored before that final, which is on the test sets
+	Noise         *Noise `protobuf:"bytes,80,opt,name=noise,proto3" json:"noise,omitempty"`                                         // unset if scores are exact counts
+	SameRecordsAs string `protobuf:"bytes,220,opt,name=same_records_as,json=sameRecordsAs,proto3" json:"same_records_as,omitempty"` // the first challenge on these records, if this is a later one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChallengeSpec) Reset() {
@@ -2359,6 +2362,20 @@ func (x *ChallengeSpec) GetFinalShortlist() uint32 {
 		return x.FinalShortlist
 	}
 	return 0
+}
+
+func (x *ChallengeSpec) GetSealedFinal() bool {
+	if x != nil {
+		return x.SealedFinal
+	}
+	return false
+}
+
+func (x *ChallengeSpec) GetNoBoard() bool {
+	if x != nil {
+		return x.NoBoard
+	}
+	return false
 }
 
 func (x *ChallengeSpec) GetNoise() *Noise {
@@ -6113,8 +6130,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xe7\n" +
-	"\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xa7\v\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -6155,7 +6171,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x84  \x01(\rR\n" +
 	"patienceMs\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12(\n" +
-	"\x0ffinal_shortlist\x18\x8d\x15 \x01(\rR\x0efinalShortlist\x12*\n" +
+	"\x0ffinal_shortlist\x18\x8d\x15 \x01(\rR\x0efinalShortlist\x12\"\n" +
+	"\fsealed_final\x18\xb4\x15 \x01(\bR\vsealedFinal\x12\x1a\n" +
+	"\bno_board\x18\xb5\x15 \x01(\bR\anoBoard\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
 	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa7\x02\n" +
 	"\aEncoder\x12\x12\n" +

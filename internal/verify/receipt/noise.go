@@ -11,8 +11,8 @@ import (
 
 // noise checks the score's charge on the privacy budget. Earlier steps checked the noise's bounds and its coin.
 func (c *check) noise() (string, error) {
-	t, seal := c.Tally, c.Tally.Seal
-	if err := form.CheckWidth(c.spec, t.NoiseWidth); err != nil {
+	t, seal, terms := c.Tally, c.Tally.Seal, form.TermsOf(c.spec, c.Tally)
+	if err := form.CheckWidth(terms, t.NoiseWidth); err != nil {
 		return "", err
 	}
 	if c.spec.Noise == nil {
@@ -21,7 +21,7 @@ func (c *check) noise() (string, error) {
 	if seal.Cost != form.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost {
 		return "", errors.New("the score was not charged what its noise and its cohort cost")
 	}
-	if seal.Spent > form.OwnBudget(c.spec.Noise) || seal.Cost > form.MostForOneScore(c.spec.Noise) {
+	if seal.Spent > form.OwnBudget(c.spec.Noise) || seal.Cost > form.MostForOneScore(terms.Noise) {
 		return "", errors.New("the score has too little noise for the privacy budget")
 	}
 	row, err := state.RowOf(t)

@@ -36,7 +36,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	switch {
 	case spec.Inference == wire.Inference_INFERENCE_OFF:
 		return Outlook{Misreported: 1, Words: "Inference is not proved, so a hospital could report any counts that are possible."}
-	case sample == 0 || sample >= records:
+	case sample == 0 || sample >= records || spec.NoBoard:
 		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report." + EncoderWords(spec)}
 	}
 	sampling, tries := form.SamplingFor(spec, records, sample), triesIn(spec, 1)

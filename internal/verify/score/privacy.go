@@ -81,6 +81,7 @@ func PrivacyOf(spec *wire.ChallengeSpec, row *wire.Row) Privacy {
 	if spec.Noise == nil {
 		return Privacy{Kind: ExactCounts}
 	}
+	spec = form.InPhase(spec, row.Entered != 0)
 	p := Privacy{
 		Kind: NoisyCounts, Budget: BudgetOf(spec, row.Spent),
 		Width: row.NoiseWidth, Study: spec.Noise.Study, Coin: hex.EncodeToString(row.Coin),

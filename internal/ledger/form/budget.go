@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// sparePercent more scores are paid for than the teams may ask for. That covers
-	// scoring again over a wider cohort, and outages of more than a tenth of the panel.
+	// At least sparePercent more scores are paid for than the teams may ask for. That is the fund, which covers
+	// second scores, and outages of more than a tenth of the panel.
 	sparePercent = 5
 
 	maxScoresPerTeam = 100_000
@@ -71,7 +71,8 @@ func ShareOfBudget(noise *wire.Noise) uint64 {
 	if takesWholeBudget(noise) {
 		return OwnBudget(noise)
 	}
-	return min(OwnBudget(noise)*100/(PromisedScores(noise)*(100+sparePercent)), MostForOneScore(noise))
+	fundInHundredths := max(PromisedScores(noise)*sparePercent, 100*uint64(noise.Teams)*uint64(noise.FundPerTeam))
+	return min(OwnBudget(noise)*100/(100*PromisedScores(noise)+fundInHundredths), MostForOneScore(noise))
 }
 
 // MostForOneScore returns the most that any seal may cost.
@@ -96,6 +97,8 @@ func CheckNoise(spec *wire.ChallengeSpec) error {
 		return errors.New("with no leaderboard, the noise's scores_per_team must be 0")
 	case (noise.ScoresPerTeam < 1 && !spec.NoBoard) || noise.ScoresPerTeam > maxScoresPerTeam:
 		return fmt.Errorf("the noise's scores_per_team must be from 1 to %d", maxScoresPerTeam)
+	case noise.FundPerTeam > noise.ScoresPerTeam: // the bound of a sampled proof allows for as many second scores as first ones
+		return errors.New("the noise's fund_per_team must be at most its scores_per_team")
 	case noise.Study && !MayBeStudy(noise):
 		return errNoStudy
 	case noise.Withdrawals > MaxWithdrawals:

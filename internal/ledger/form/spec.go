@@ -208,6 +208,8 @@ func checkSettings(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("silence must be at least %d s, and stall from that to %d s", minTimerMs/1000, MaxTimerMs/1000)
 	case PatienceMs(spec) < minTimerMs || PatienceMs(spec) > maxPatienceMs:
 		return errors.New("patience must be from 2 s to 720 hours")
+	case spec.MinCoveragePercent > 100:
+		return errors.New("min_coverage must be from 0 to 1")
 	case spec.MaxModelBytes < 1 || spec.MaxModelBytes > MaxModelBytes:
 		return fmt.Errorf("max_model_bytes must be from 1 to %d", MaxModelBytes)
 	case spec.MaxModelCost < 1:

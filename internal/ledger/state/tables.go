@@ -48,6 +48,8 @@ var (
 	QueuedProbes     = newTable[wire.Queued]("queued-probe/")     // likewise
 	CohortBests      = newTable[wire.CohortBests]("bests/")       // by panel and team
 	Standings        = newTable[wire.StandingCohort]("standing/") // by panel
+	Epochs           = newTable[wire.Epochs]("epochs/")           // by panel
+	EpochBases       = newTable[wire.Base]("epoch/")              // by panel and epoch
 	Jobs             = newTable[wire.Job]("job/")                 // by id
 	Consents         = newTable[wire.Consent]("consent/")         // by panel and hospital
 	Accounts         = newTable[wire.Account]("account/")         // by panel

@@ -2076,10 +2076,11 @@ type ChallengeSpec struct {
 	EarlierClosesMs    []int64     `protobuf:"varint,121,rep,packed,name=earlier_closes_ms,json=earlierClosesMs,proto3" json:"earlier_closes_ms,omitempty"` // those that amendments have put off, in order
 	Sample             *Sample     `protobuf:"bytes,32,opt,name=sample,proto3" json:"sample,omitempty"`
 	Groupings          []*Grouping `protobuf:"bytes,33,rep,name=groupings,proto3" json:"groupings,omitempty"`
-	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
-	PatienceMs         uint32      `protobuf:"varint,4100,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`                         // how long a hospital can be absent before it is gone; 0 for six hours
-	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
-	FinalShortlist     uint32      `protobuf:"varint,2701,opt,name=final_shortlist,json=finalShortlist,proto3" json:"final_shortlist,omitempty"`             // if not 0, the final waits for its organiser to name at most so many teams
+	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"`   // that each hospital holds of each subgroup
+	MinCoveragePercent uint32      `protobuf:"varint,4101,opt,name=min_coverage_percent,json=minCoveragePercent,proto3" json:"min_coverage_percent,omitempty"` // no score covers less of the records that one could with every hospital present
+	PatienceMs         uint32      `protobuf:"varint,4100,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`                           // how long a hospital can be absent before it is gone; 0 for six hours
+	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`            // the stall time in its final; 0 if it has none
+	FinalShortlist     uint32      `protobuf:"varint,2701,opt,name=final_shortlist,json=finalShortlist,proto3" json:"final_shortlist,omitempty"`               // if not 0, the final waits for its organiser to name at most so many teams
 	// Its finalists share the whole of the final's budget, with Gaussian noise, and each gets a rank. What the leaderboard does not score is saved for it.
 	SealedFinal   bool   `protobuf:"varint,2740,opt,name=sealed_final,json=sealedFinal,proto3" json:"sealed_final,omitempty"`
 	NoBoard       bool   `protobuf:"varint,2741,opt,name=no_board,json=noBoard,proto3" json:"no_board,omitempty"`                   // nothing is scored before that final, which is on the test sets
@@ -2339,6 +2340,13 @@ func (x *ChallengeSpec) GetGroupings() []*Grouping {
 func (x *ChallengeSpec) GetMinSubgroupRecords() uint32 {
 	if x != nil {
 		return x.MinSubgroupRecords
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetMinCoveragePercent() uint32 {
+	if x != nil {
+		return x.MinCoveragePercent
 	}
 	return 0
 }
@@ -3006,6 +3014,7 @@ type Noise struct {
 	ScoresPerTeam uint32                 `protobuf:"varint,4,opt,name=scores_per_team,json=scoresPerTeam,proto3" json:"scores_per_team,omitempty"`
 	LeftPerMille  uint32                 `protobuf:"varint,220,opt,name=left_per_mille,json=leftPerMille,proto3" json:"left_per_mille,omitempty"` // the thousandths of the budget that it leaves to other challenges on the same records
 	Withdrawals   uint32                 `protobuf:"varint,2480,opt,name=withdrawals,proto3" json:"withdrawals,omitempty"`                        // how many of its records each hospital may leave out of a score, unseen
+	FundPerTeam   uint32                 `protobuf:"varint,4100,opt,name=fund_per_team,json=fundPerTeam,proto3" json:"fund_per_team,omitempty"`   // the fund for second scores has so many for each team, or 5% of scores_per_team if that is more
 	Study         bool                   `protobuf:"varint,2560,opt,name=study,proto3" json:"study,omitempty"`                                    // it has under 16 scores, whose noise is Gaussian, so that one may take the whole budget
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3079,6 +3088,13 @@ func (x *Noise) GetLeftPerMille() uint32 {
 func (x *Noise) GetWithdrawals() uint32 {
 	if x != nil {
 		return x.Withdrawals
+	}
+	return 0
+}
+
+func (x *Noise) GetFundPerTeam() uint32 {
+	if x != nil {
+		return x.FundPerTeam
 	}
 	return 0
 }
@@ -6130,7 +6146,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xa7\v\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xda\v\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -6167,7 +6183,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x11earlier_closes_ms\x18y \x03(\x03R\x0fearlierClosesMs\x12-\n" +
 	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
 	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
-	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12 \n" +
+	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x121\n" +
+	"\x14min_coverage_percent\x18\x85  \x01(\rR\x12minCoveragePercent\x12 \n" +
 	"\vpatience_ms\x18\x84  \x01(\rR\n" +
 	"patienceMs\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12(\n" +
@@ -6249,14 +6266,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tRULE_COST\x10\x03\x12\x0e\n" +
 	"\n" +
 	"RULE_ERROR\x10\x04\x12\r\n" +
-	"\tRULE_MASK\x10\x05\"\xd4\x01\n" +
+	"\tRULE_MASK\x10\x05\"\xf9\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +
 	"\x05teams\x18\x03 \x01(\rR\x05teams\x12&\n" +
 	"\x0fscores_per_team\x18\x04 \x01(\rR\rscoresPerTeam\x12%\n" +
 	"\x0eleft_per_mille\x18\xdc\x01 \x01(\rR\fleftPerMille\x12!\n" +
-	"\vwithdrawals\x18\xb0\x13 \x01(\rR\vwithdrawals\x12\x15\n" +
+	"\vwithdrawals\x18\xb0\x13 \x01(\rR\vwithdrawals\x12#\n" +
+	"\rfund_per_team\x18\x84  \x01(\rR\vfundPerTeam\x12\x15\n" +
 	"\x05study\x18\x80\x14 \x01(\bR\x05study\"d\n" +
 	"\x05Scale\x12\x1a\n" +
 	"\bdecimals\x18\x01 \x01(\x11R\bdecimals\x12\x10\n" +

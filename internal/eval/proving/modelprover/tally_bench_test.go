@@ -11,8 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/coin/coinprover"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
@@ -24,11 +23,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A rush is one challenge of workloads/rush-default.json: 40 hospitals with 2 million records by Zipf's law,
-// a sample of 14,000, noise, and 12 members of whom 9 decrypt.
+// A rush is one challenge of workloads/rush-template.json: 40 hospitals with 2 million records by Zipf's law,
+// a sample of 14,000, noise, withdrawals, and 12 members of whom 9 decrypt.
 type rush struct {
 	scene
 	*tallytest.Consortium
@@ -56,7 +56,11 @@ func networkSizes() (sizes []int) {
 }
 
 func newRush(b *testing.B, classes int, sizes ...int) *rush {
-	c := workload.Challenge{Name: "sepsis", Classes: classes, Features: 32, Ciphertexts: 220, LabelSkew: 1, ProveInference: true, Sample: 14000, Noise: true}
+	return newRushAt(b, classes, rushStride, sizes)
+}
+
+func newRushAt(b *testing.B, classes int, stride uint32, sizes []int) *rush {
+	c := workload.Challenge{Name: "sepsis", Classes: classes, Features: 32, Ciphertexts: 220, LabelSkew: 1, ProveInference: true, Sample: 14000, Noise: true, Withdrawals: 10}
 	models := []workload.Model{
 		{Kind: workload.Linear}, {Kind: workload.MLP, Hidden: []int{64}}, {Kind: workload.Trees, Trees: 100, Depth: 6},
 		{Kind: workload.MLP, Hidden: []int{128, 64, 32}}, {Kind: workload.Trees, Trees: 500, Depth: 6},
@@ -66,8 +70,8 @@ func newRush(b *testing.B, classes int, sizes ...int) *rush {
 	var enrolling sync.WaitGroup
 	for i := range r.hospitals {
 		enrolling.Go(func() {
-			r.hospitals[i] = r.enrol(b, r.Consortium, i, rushStride)
-			r.hospitals[i].form.Tally.NoiseWidth, r.hospitals[i].form.Tally.ReportFormat = rushNoiseWidth, 2
+			r.hospitals[i] = r.enrol(b, r.Consortium, i, stride)
+			r.hospitals[i].form.Tally.NoiseWidth, r.hospitals[i].form.Tally.ReportFormat = rushNoiseWidth, version.Reports.Newest()
 		})
 	}
 	enrolling.Wait()
@@ -103,12 +107,31 @@ func (r *rush) send(b *testing.B, h *hospital, m *proving.Model, watch stopwatch
 	var proved, proof []byte
 	watch.time("commit", func() { results = must(h.Commit(b.Context(), &h.form, m, 1)) })
 	sample, tossed := h.toss(must(h.form.Toss(form.Sharing(r.Key), results.Digest())), rushQuorum)
-	plaintext := slices.Concat(results.Counts, h.form.Noise(r.signer, results.Counts))
+	plaintext := h.form.Plaintext(results.Counts, h.form.Noise(r.signer, results.Counts))
 	watch.time("row", func() {
 		proved = must(tallyprover.SeededReport(r.Key, must(h.form.Statement()), plaintext, h.anchors, [32]byte{3}))
 	})
 	watch.time("prove", func() { proof = must(results.Prove(b.Context(), sample, [32]byte{3}, 1)) })
 	return h.form.Blob(r.signer, proved, proof, tossed, nil)
+}
+
+// sendAll returns every hospital's report, with their coins from one block.
+func (r *rush) sendAll(b *testing.B, m *proving.Model) (blobs [][]byte) {
+	var results []*modelprover.Results
+	var leaves [][]byte
+	for i, h := range r.hospitals {
+		results = append(results, must(h.Commit(b.Context(), &h.form, m, 1)))
+		leaves = append(leaves, h.form.Root(results[i].Digest(), nil))
+	}
+	set, first := merkle.NewSet(leaves), r.hospitals[0]
+	value, block := first.toss(must(first.form.BlockToss(form.Sharing(r.Key), set.Root())), rushQuorum)
+	for i, h := range r.hospitals {
+		c, counts := &wire.Coin{Sharing: block.Sharing, Proof: block.Proof, InBlock: true, Path: set.Path(i)}, results[i].Counts
+		proved := must(tallyprover.SeededReport(r.Key, must(h.form.Statement()), h.form.Plaintext(counts, h.form.Noise(r.signer, counts)), h.anchors, [32]byte{3}))
+		proof := must(results[i].Prove(b.Context(), h.form.SampleCoin(c, value, results[i].Digest()), [32]byte{3}, 1))
+		blobs = append(blobs, h.form.Blob(r.signer, proved, proof, c, nil))
+	}
+	return blobs
 }
 
 // take does a member's arithmetic for a score, with the reports in batches of a size, up to the sum.
@@ -121,10 +144,6 @@ func (r *rush) take(b *testing.B, m *proving.Model, blobs [][]byte, batch int, w
 				report, _, err := identity.Parse[wire.Report](nil, blobs[from+i])
 				row := must(h.form.Sent(must(report, err), h.form.Enrolment.Key))
 				sent = append(sent, proving.Sent{Form: &h.form, Model: m, Features: h.features, Report: report, Row: row})
-			})
-			watch.time("coins", func() {
-				digest := must(inference.Digest(inference.Subject{Enrolment: h.features}, sent[i].Report.Inference))
-				must(coinprover.Share(must(h.form.Toss(form.Sharing(r.Key), digest[:])), r.Shares[0]))
 			})
 		}
 		watch.time("proofs", func() {
@@ -186,12 +205,7 @@ func (r *rush) benchmark(b *testing.B, arrival int) {
 		})
 	}
 	b.Run("member", func(b *testing.B) {
-		blobs := make([][]byte, len(r.hospitals))
-		var sending sync.WaitGroup
-		for i, h := range r.hospitals {
-			sending.Go(func() { blobs[i] = r.send(b, h, m, stopwatch{}) })
-		}
-		sending.Wait()
+		blobs := r.sendAll(b, m)
 		const batch = 8 // as in a rush
 		var shares []tally.SentShare
 		sum, watch := r.take(b, m, blobs, batch, stopwatch{}), stopwatch{}

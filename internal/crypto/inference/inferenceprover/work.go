@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/opening"
-	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
 // A Step is the processor time of one step of a proof, on a machine with AVX-512 IFMA. With AVX2 alone, expect over twice as much.
@@ -50,7 +50,7 @@ func WorkOf(m *inference.Model, records int, strides inference.Strides, operatio
 	ofCircuit := inference.Each(m.Program.Bits, 16) + inference.Each(m.Coefficients, 3) + inference.Each(len(m.Sides), 120)
 	assigning := 300 + inference.Each(operations+len(m.Steps), 1) + inference.Each(len(m.Numbers), 3) + inference.Each(len(m.Kept), 4) + inference.Each(len(m.Program.Trees), 40)
 	// With AVX2 alone the curve is what slows down most, and the rehearsal by which these are scaled is mostly that.
-	isNarrow := accelerated && !scalars.HasMachine()
+	isNarrow := accelerated && group.Narrow()
 	if isNarrow {
 		assigning /= 2
 	}

@@ -5,8 +5,6 @@ package group
 import (
 	"slices"
 
-	"filippo.io/edwards25519/field"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/group/field8"
 )
 
@@ -21,16 +19,10 @@ func elligatorInLanes(dst []*Point, b []byte) {
 	k.sqrtADMinusOne.Broadcast(sqrtADMinusOne)
 	for points := range slices.Chunk(dst, rootsTogether) {
 		n := (len(points) + laneCount - 1) / laneCount
-		for i := range n * laneCount {
-			var t field.Element
-			if i < len(points) {
-				t.SetBytes(b[:32])
-				b = b[32:]
-			}
-			w.held[i/laneCount].X.SetLane(i%laneCount, &t)
-		}
 		for c := range n {
 			t, r, u, v := &w.held[c].X, &w.held[c].Y, &w.held[c].Z, &w.held[c].T
+			t.SetBytes(b)
+			b = b[min(len(b), laneCount*32):]
 			r.Multiply(&w.sqrtM1, r.Square(t))
 			u.Multiply(u.Add(r, &w.one), &k.oneMinusDSq)
 			v.Multiply(v.Subtract(&k.minusOne, v.Multiply(r, &w.curveD)), w.g.Add(r, &w.curveD))

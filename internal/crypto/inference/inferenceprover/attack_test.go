@@ -325,7 +325,7 @@ func refuse(t *testing.T, f *fixture, attacks []attack) {
 				t.Errorf("got %v, want %v", err, a.want)
 			}
 			// The verifier cannot tell a false claim from a false commitment, but the forger can.
-			v := must(inference.NewVerifier(item.Statement, item.Proof, false))
+			v := must(inference.NewVerifier(item, false))
 			must(v.Equations())
 			if isFalse := v.Value.Equal(value) == 0; isFalse != (a.want == inference.ErrSumcheck) {
 				t.Errorf("the claims are false: %v, and the flaw was to be: %v", isFalse, a.want)

@@ -54,9 +54,9 @@ func (m mistake) transcript(s *inference.Statement, commitment []byte) flawed {
 
 // verify is the real verifier, but for the mistake.
 func (m mistake) verify(item inference.Item) error {
-	v := must(inference.NewVerifier(item.Statement, item.Proof, false))
+	v := must(inference.NewVerifier(item, false))
 	size := v.CommitmentSize()
-	v.In = must(tape.NewReader(m.transcript(item.Statement, item.Proof[:size]), item.Proof[size:], v.Messages()))
+	v.In = must(tape.NewReader(m.transcript(item.Statement, item.Proof[:size]), item.Proof[size:], nil, v.Messages()))
 	return check(v)
 }
 

@@ -117,8 +117,8 @@ func unopenable(f *fixture) ([]group.Point, func(messages []byte) (*inference.Ve
 	statement.Enrolment = must(inference.ParseEnrolment(f.schema, l.Records, group.AppendPoints(nil, randomPoints(l.EnrolledPoints()))))
 	outcomes := randomPoints(len(l.Pages))
 	return outcomes, func(messages []byte) (*inference.Verifier, error) {
-		v := must(inference.NewVerifier(statement, append(group.AppendPoints(nil, outcomes), messages...), false))
-		v.In = must(tape.NewReader(sameChallenges{}, messages, l.Messages()))
+		v := must(inference.NewVerifier(inference.Item{Statement: statement, Proof: append(group.AppendPoints(nil, outcomes), messages...)}, false))
+		v.In = must(tape.NewReader(sameChallenges{}, messages, nil, l.Messages()))
 		return v, check(v)
 	}
 }
@@ -139,7 +139,7 @@ func TestASimulatorNeedsNoRecords(t *testing.T) {
 		if err == nil {
 			t.Fatal("uniform messages passed")
 		}
-		v.X, v.Values, v.In = nil, [inference.Claims]group.Scalar{}, must(tape.NewReader(sameChallenges{}, messages(), l.Messages()))
+		v.X, v.Values, v.In = nil, [inference.Claims]group.Scalar{}, must(tape.NewReader(sameChallenges{}, messages(), nil, l.Messages()))
 
 		// Each equation has a point that no other has: P's first value, T, and the three nonces.
 		k := opening.Blocks(l.Width)

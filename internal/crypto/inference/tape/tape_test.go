@@ -17,7 +17,7 @@ func TestEveryMessageReachesTheChallenge(t *testing.T) {
 		w.Points("third", point(2))
 		challenge := w.Challenge("x")
 
-		r, err := NewReader(transcript.New("test"), w.Proof(), Size{Points: 2, Scalars: 1})
+		r, err := NewReader(transcript.New("test"), w.Proof(), nil, Size{Points: 2, Scalars: 1})
 		if err != nil {
 			t.Fatal(err)
 		}

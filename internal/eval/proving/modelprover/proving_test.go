@@ -3,6 +3,7 @@ package modelprover_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -201,6 +202,28 @@ func TestCountsThatOnlyTheCiphertextsGiveAway(t *testing.T) {
 	}
 	if v[2].Report != nil || v[2].Row == nil || v[2].Inference == nil {
 		t.Errorf("the verdict on a false row proof is %v", v[2])
+	}
+}
+
+func TestRootsChangeNoVerdict(t *testing.T) {
+	s := newScene(2, 4, 60, func(*challenge.File) {})
+	h, m := s.enrol(t, tallytest.New(7, 5), 0, 1), s.model(network)
+	good, lie, noPoint := h.report(t, m, cheat{}), h.report(t, m, cheat{falseResults: true}), h.report(t, m, cheat{})
+	ofNoPoint := proving.Roots(noPoint.Report)
+	noPoint.Report.Proved[31] |= 0x80
+	sent := []proving.Sent{good, lie, noPoint}
+	want := fmt.Sprint(check(sent))
+	for i := range sent {
+		own := proving.Roots(sent[i].Report)
+		if most := 4 + len(sent[i].Report.Proved) + len(sent[i].Report.Inference); len(own) > most {
+			t.Errorf("report %d has %d bytes of roots, of at most %d", i, len(own), most)
+		}
+		for kind, roots := range [][]byte{own, own[:len(own)/2], own[:3], proving.Roots(good.Report), ofNoPoint, slices.Repeat([]byte{0xff}, 99), make([]byte, 1<<16)} {
+			sent[i].Roots = roots
+			if got := fmt.Sprint(check(sent)); got != want {
+				t.Errorf("report %d with roots of kind %d: the verdicts are %s, and without them %s", i, kind, got, want)
+			}
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ type rush struct {
 	*tallytest.Consortium
 	hospitals []*hospital
 	signer    *identity.Key
+	roots     map[*byte][]byte // by the start of each report
 }
 
 const rushStride, rushNoiseWidth, rushQuorum = 143, 63, 9
@@ -65,7 +66,7 @@ func newRushAt(b *testing.B, classes int, stride uint32, sizes []int) *rush {
 		{Kind: workload.Linear}, {Kind: workload.MLP, Hidden: []int{64}}, {Kind: workload.Trees, Trees: 100, Depth: 6},
 		{Kind: workload.MLP, Hidden: []int{128, 64, 32}}, {Kind: workload.Trees, Trees: 500, Depth: 6},
 	}
-	r := &rush{scene: sceneAt(c, sizes, models, func(*challenge.File) {}), Consortium: tallytest.New(12, rushQuorum), hospitals: make([]*hospital, len(sizes)), signer: identity.NewKey()}
+	r := &rush{scene: sceneAt(c, sizes, models, func(*challenge.File) {}), Consortium: tallytest.New(12, rushQuorum), hospitals: make([]*hospital, len(sizes)), signer: identity.NewKey(), roots: map[*byte][]byte{}}
 	r.spec.LongPages = true
 	var enrolling sync.WaitGroup
 	for i := range r.hospitals {
@@ -112,6 +113,7 @@ func (r *rush) send(b *testing.B, h *hospital, m *proving.Model, watch stopwatch
 		proved = must(tallyprover.SeededReport(r.Key, must(h.form.Statement()), plaintext, h.anchors, [32]byte{3}))
 	})
 	watch.time("prove", func() { proof = must(results.Prove(b.Context(), sample, [32]byte{3}, 1)) })
+	watch.time("roots", func() { proving.Roots(&wire.Report{Proved: proved, Inference: proof}) })
 	return h.form.Blob(r.signer, proved, proof, tossed, nil)
 }
 
@@ -130,6 +132,7 @@ func (r *rush) sendAll(b *testing.B, m *proving.Model) (blobs [][]byte) {
 		proved := must(tallyprover.SeededReport(r.Key, must(h.form.Statement()), h.form.Plaintext(counts, h.form.Noise(r.signer, counts)), h.anchors, [32]byte{3}))
 		proof := must(results[i].Prove(b.Context(), h.form.SampleCoin(c, value, results[i].Digest()), [32]byte{3}, 1))
 		blobs = append(blobs, h.form.Blob(r.signer, proved, proof, c, nil))
+		r.roots[&blobs[i][0]] = proving.Roots(&wire.Report{Proved: proved, Inference: proof})
 	}
 	return blobs
 }
@@ -143,7 +146,7 @@ func (r *rush) take(b *testing.B, m *proving.Model, blobs [][]byte, batch int, w
 			watch.time("parse", func() {
 				report, _, err := identity.Parse[wire.Report](nil, blobs[from+i])
 				row := must(h.form.Sent(must(report, err), h.form.Enrolment.Key))
-				sent = append(sent, proving.Sent{Form: &h.form, Model: m, Features: h.features, Report: report, Row: row})
+				sent = append(sent, proving.Sent{Form: &h.form, Model: m, Features: h.features, Report: report, Row: row, Roots: r.roots[&blobs[from+i][0]]})
 			})
 		}
 		watch.time("proofs", func() {

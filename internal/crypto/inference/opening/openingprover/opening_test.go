@@ -26,7 +26,7 @@ func TestOnlyTheTrueStatementOpens(t *testing.T) {
 		}
 		for n, off := range []*group.Point{new(group.Point), pedersen.U, pedersen.G, pedersen.H, &pedersen.Generators(width)[width-1]} {
 			for _, generators := range [][]group.Point{nil, left} {
-				r, _ := tape.NewReader(transcript.New("test"), w.Proof(), opening.Size(width, halved))
+				r, _ := tape.NewReader(transcript.New("test"), w.Proof(), nil, opening.Size(width, halved))
 				e := pedersen.NewEquation(errors.New("false"), 0)
 				e.Add(scalars.One(), pedersenprover.Commit(scalars.LimbsOf(a), pedersenprover.ScalarBits, blinder))
 				e.Add(scalars.Product(xi, scalars.Dot(a, b)), pedersen.U)
@@ -71,7 +71,7 @@ func TestEachValueHasABlinderOfItsOwn(t *testing.T) {
 	if len(entries) != 1+d.M {
 		t.Error("an entry of the answer has no mask, or another's")
 	}
-	r, _ := tape.NewReader(transcript.New("test"), w.Proof(), tape.Size{Points: 2*d.K - 1, Scalars: 1})
+	r, _ := tape.NewReader(transcript.New("test"), w.Proof(), nil, tape.Size{Points: 2*d.K - 1, Scalars: 1})
 	sent := r.Points("P", 2*d.K-1)
 	seen := map[string]bool{string(new(group.Point).Bytes()): true}
 	for e := range sent {

@@ -81,7 +81,7 @@ func TestAFalseSumLeavesAFalseClaim(t *testing.T) {
 			if _, err := ProvePadded(workers, out, slices.Clone(weights), pairs, used[1]); err != nil {
 				t.Fatal(err)
 			}
-			in, err := tape.NewReader(transcript.New("test"), out.Proof(), sumcheck.PaddedSize(lengths))
+			in, err := tape.NewReader(transcript.New("test"), out.Proof(), nil, sumcheck.PaddedSize(lengths))
 			if err != nil {
 				t.Fatal(err)
 			}

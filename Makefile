@@ -115,13 +115,15 @@ test-sequential: build venv
 test-heavy: build venv
 	$(GO_TEST) -count=1 -parallel $$(( ($$(nproc) + 3) / 4 )) -run '^($(HEAVY))$$' $$(git grep -lE 'func ($(HEAVY))\(' | xargs -r dirname | sort -u | sed 's|^|./|')
 
-# Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
+# Members on different processors must agree, so the vectors also run without our assembly, without IFMA, and with AVX2 alone.
 .PHONY: test-portable
 test-portable:
 	CGO_ENABLED=0 go test ./internal/eval/trial/nosandbox
 	go test -tags purego -run '^TestVectors' ./internal/crypto/rowproof/... ./internal/crypto/inference/... ./internal/crypto/tally/... ./internal/crypto/dkg/...
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' ./internal/crypto/group ./internal/crypto/scalars
-	go test -exec 'env GODEBUG=cpu.avx512ifma=off' -run '^TestVectors' ./internal/crypto/rowproof/... ./internal/crypto/inference/... ./internal/crypto/tally/... ./internal/crypto/dkg/...
+	for off in cpu.avx512ifma=off cpu.avx512ifma=off,cpu.avx512f=off; do \
+		go test -exec "env GODEBUG=$$off" ./internal/crypto/group ./internal/crypto/scalars && \
+		go test -exec "env GODEBUG=$$off" -run '^TestVectors' ./internal/crypto/rowproof/... ./internal/crypto/inference/... ./internal/crypto/tally/... ./internal/crypto/dkg/... || exit; \
+	done
 
 # These build the binary themselves, so go test cannot tell when its cached result is stale.
 # One of them runs a consortium that is built with -race. Each has its own time limit,

@@ -41,12 +41,11 @@ func (v *View) Allowance(name, challenge string, day uint32) (a Allowance, err e
 	if party := state.Parties.Must(v, state.BytesID(team.Card.Key)); party.Revoked {
 		return RevokedAllowance(party, day), nil
 	}
-	refusal := cmp.Or(mayEnter(team, admitted), v.checkScorable(challenge), v.checkApproved(team, admitted))
-	a = allowanceOf(team, admitted.Spec, day, refusal)
-	if a.Left == 0 {
-		return a, nil
+	forFinal, refusal := v.placeFor(team, admitted.Spec, false)
+	if wire.ReasonOf(refusal) == wire.Reason_REASON_BUDGET && allowanceOf(team, admitted.Spec, day, false, nil).Left == 0 {
+		refusal = nil // the number says it
 	}
-	return allowanceOf(team, admitted.Spec, day, v.checkBudget(team, admitted.Spec)), nil
+	return allowanceOf(team, admitted.Spec, day, forFinal, cmp.Or(mayEnter(team, admitted), refusal, v.checkApproved(team, admitted))), nil
 }
 
 // RevokedAllowance is that of a revoked key, in any challenge.
@@ -57,18 +56,21 @@ func RevokedAllowance(party *wire.Party, day uint32) Allowance {
 // Allowance is [View.Allowance] as far as a tally's own records show it, which is all of it when the submission has just been saved.
 // Reading more would lengthen the state proofs of every team that waits for a score.
 func (s *Status) Allowance(day uint32) Allowance {
-	return allowanceOf(s.Team, s.Spec, day, mustBeOpen(s.challenge))
+	return allowanceOf(s.Team, s.Spec, day, s.Tally.ForFinal, mustBeOpen(s.challenge))
 }
 
-func allowanceOf(team *wire.Team, spec *wire.ChallengeSpec, day uint32, refusal error) Allowance {
+func allowanceOf(team *wire.Team, spec *wire.ChallengeSpec, day uint32, forFinal bool, refusal error) Allowance {
 	a := Allowance{QuotaLeft: QuotaLeft(team, day), QuotaResets: DayEnd(day)}
 	a.Left, a.Words = a.QuotaLeft, fmt.Sprintf("%d of %d submissions left until %s", a.QuotaLeft, DailyQuota, a.QuotaResets.Format("2006-01-02 15:04 MST"))
-	if noise := spec.Noise; noise != nil {
+	if noise := spec.Noise; noise != nil && !spec.NoBoard {
 		scores := max(int(noise.ScoresPerTeam)-int(ScoresUsed(team, spec.Name)), 0)
-		if scores <= a.Left {
+		if scores <= a.Left && !forFinal && !spec.SealedFinal {
 			a.Left, a.Words = scores, fmt.Sprintf("%d of %d submissions left, with no reset", scores, noise.ScoresPerTeam)
 		}
 		a.ScoresLeft, a.Words = &scores, fmt.Sprintf("%s; the privacy budget allows %d more in all", a.Words, scores)
+	}
+	if forFinal {
+		a.Words += "; each is saved for the final, and gets no score before that"
 	}
 	if refusal != nil {
 		a.Left, a.Words, a.Refusal = 0, noneLeft(refusal), refusal.Error()
@@ -81,19 +83,20 @@ func noneLeft(refusal error) string { return fmt.Sprintf("no submissions: %v", r
 // A Suspension is why an open challenge can give no score until more hospitals enrol. It is zero for any other.
 type Suspension struct {
 	Why string
-	// Refuses means that submissions are refused meanwhile. Otherwise they are saved, and wait.
-	Refuses bool
+	// Refuses means that submissions are refused meanwhile, and ForFinal that they are saved only for the final. Otherwise they are saved, and wait.
+	Refuses, ForFinal bool
 }
 
 // Suspension says whether revocations have ended the scoring of a challenge.
 func (v *View) Suspension(name string) (_ Suspension, err error) {
 	defer state.Catch(&err)
 	challenge, err := v.Challenge(name)
-	if err != nil || PhaseOf(challenge) != Open {
+	if err != nil || PhaseOf(challenge) != Open || challenge.Spec.NoBoard {
 		return Suspension{}, err
 	}
 	if v.checkScorable(name) != nil {
-		return Suspension{v.errNoCohortLeft(form.TestPanel(name)).Error(), true}, nil
+		forFinal := challenge.Spec.SealedFinal || v.finalCanRun(challenge.Spec)
+		return Suspension{v.errNoCohortLeft(form.TestPanel(name)).Error(), !forFinal, forFinal}, nil
 	}
 	if panel := state.Panels.Must(v, form.TestPanel(name)); len(panel.Revoked) > 0 && len(panel.Cells) == 0 {
 		return Suspension{Why: "without its revoked hospitals it has too few for a score, so submissions wait until more have enrolled"}, nil

@@ -28,7 +28,7 @@ var deadlines = map[protoreflect.Name]func(v *View, author []byte, entry *wire.E
 		return v.closeOf(form.ChallengeOf(t.Panel))
 	},
 	"enrol": func(v *View, _ []byte, e *wire.Entry) []int64 {
-		if panel := e.GetEnrol().GetPanel(); isFinal(panel) {
+		if panel := e.GetEnrol().GetPanel(); v.isFinal(panel) {
 			return v.closeOf(form.ChallengeOf(panel))
 		}
 		return nil

@@ -73,7 +73,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	case len(e.Commitment) != wire.HashSize:
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to its records with a hash")
 	}
-	if earlier == nil && isFinal(enrol.Panel) {
+	if earlier == nil && s.isFinal(enrol.Panel) {
 		if err := s.checkNewFinalSeat(hospital, challenge); err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	if earlier == nil && enrol.Panel == form.TestPanel(panel.Challenge) && s.mayHaveFetchedFinalists(hospital, panel.Challenge) && !s.testNeedsHospitals(enrol.Panel) {
 		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s has closed, and %s may have seen its finalists, so it takes this test set only if a score is held for want of hospitals; the final is not affected", panel.Challenge, name)
 	}
-	if follows && isFinal(enrol.Panel) && s.mayHaveFetchedModels(name, challenge) {
+	if follows && s.isFinal(enrol.Panel) && s.mayHaveFetchedModels(name, challenge) {
 		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s may have seen the models of %s, so it is too late to enrol for the final under the new key; remove final_records from the settings", name, panel.Challenge)
 	}
 	if err := CheckSetSize(enrol.Panel, challenge.Spec, e.Records); err != nil {
@@ -120,7 +120,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	}
 	panel.Seats = append(panel.Seats, &wire.Seat{Hospital: name, Records: e.Records, Subgroups: e.Subgroups})
 	hospital.Duties = append(hospital.Duties, &wire.Duty{Panel: enrol.Panel, Seat: e.Seat})
-	if isFinal(enrol.Panel) {
+	if s.isFinal(enrol.Panel) {
 		for _, t := range s.unsealed(s.finalOn(enrol.Panel)) {
 			s.ask(t)
 		}
@@ -133,8 +133,12 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 // MayFetchModel refuses a tally's model to a hospital that has no seat on its panel, or one that is still under an earlier key.
 // Nothing shows that the class counts under the new key are the old ones, so it could fit those to the models that it had seen.
 // A finalist may still be scored on the test sets, so a seat there must have moved too.
+// What is saved only for the final stays with the members until then, so hospitals can enrol for that up to the close.
 func (v *View) MayFetchModel(t *wire.Tally, hospital string) (err error) {
 	defer state.Catch(&err)
+	if t.ForFinal {
+		return state.NotScored(t)
+	}
 	e, err := v.Enrolment(t.Panel, hospital)
 	if err != nil {
 		return err

@@ -47,7 +47,7 @@ func (s *step) inheritHistories() {
 		for _, name := range sharers {
 			s.exclude(name, in)
 		}
-		for _, name := range slices.DeleteFunc(sharers, isFinal) {
+		for _, name := range slices.DeleteFunc(sharers, s.isFinal) {
 			s.formCell(name)
 			s.askAgain(name)
 			if state.Standings.Get(s.View, name) != nil {
@@ -91,7 +91,7 @@ func (s *step) sealedCohorts() map[string][][]uint32 {
 // leaveUnsummedCells frees the cells that a later challenge has joined, and has in no sum, from the limit in its subgroups.
 // It then joins only those that keep today's. Otherwise counts that nobody has seen would exclude hospitals from the other challenges too.
 func (s *step) leaveUnsummedCells(name string, sums [][]uint32) {
-	if c := s.cohortsOn(name); c.WholeCells && !isFinal(name) {
+	if c := s.cohortsOn(name); c.WholeCells && !s.isFinal(name) {
 		askOnly(c.panel, slices.Concat(sums...))
 	}
 }
@@ -138,7 +138,7 @@ func (s *step) exclude(name string, in cohort.Inheritance) {
 			c.panel.Seats[seat].Excluded, duty.Excluded, duty.Exposed = true, true, slices.Contains(in.Exposed, place)
 		}
 	}
-	if c.panel.SharedHistory == "" || isFinal(name) {
+	if c.panel.SharedHistory == "" || s.isFinal(name) {
 		return
 	}
 	// A cell may now have hospitals that were never held to the limit in this panel's subgroups, so the panel must join that one anew.

@@ -101,19 +101,19 @@ func (v *View) readChallenge(name string) error {
 	state.Standings.Get(v, form.TestPanel(name))
 	state.OldScores.Get(v, state.Only)
 	state.Accounts.Get(v, form.TestPanel(name))
-	if PhaseOf(challenge) == Open && state.Panels.Must(v, form.TestPanel(name)).SharedHistory != "" { // for [View.Suspension]
-		v.cohortsOn(form.TestPanel(name))
+	if _, err := v.Suspension(name); err != nil {
+		return err
 	}
 	if form.HasFinal(challenge.Spec) {
-		v.readPanel(form.FinalPanel(name))
+		v.readPanel(form.PanelOfFinal(challenge.Spec))
 		state.Boards.Get(v, form.FinalPanel(name))
-		state.Accounts.Get(v, form.FinalPanel(name))
+		state.Accounts.Get(v, form.PanelOfFinal(challenge.Spec))
 		state.Finals.Get(v, name)
 	}
 	if !challenge.Open && !challenge.Closed && challenge.Spec.SameRecordsAs != "" { // for [View.Foresee]
 		v.cohortsOn(form.TestPanel(name))
 		if form.HasFinal(challenge.Spec) {
-			v.cohortsOn(form.FinalPanel(name))
+			v.cohortsOn(form.PanelOfFinal(challenge.Spec))
 		}
 	}
 	return nil

@@ -66,16 +66,16 @@ func (v *View) addSubgroups(c *cohorts, name string) {
 		c.own = c.Rule
 		return
 	}
-	c.own, c.summed, c.isFinal = c.Rule, v.summedOn(name), isFinal(name)
+	c.own, c.summed, c.isFinal = c.Rule, v.summedOn(name), v.isFinal(name)
 	c.own.Subgroups = c.byPlace(spec, c.panel, allSeats(c.panel))
 	c.WholeCells = len(spec.Groupings) > 0 && spec.SameRecordsAs != ""
 	for _, sharer := range append(v.othersOnRecords(spec), spec) {
-		if len(sharer.Groupings) == 0 || (isFinal(name) && !form.HasFinal(sharer)) {
+		if len(sharer.Groupings) == 0 || (c.isFinal && !form.HasFinal(sharer)) {
 			continue
 		}
 		panel := form.TestPanel(sharer.Name)
-		if isFinal(name) {
-			panel = form.FinalPanel(sharer.Name)
+		if c.isFinal {
+			panel = form.PanelOfFinal(sharer)
 		}
 		c.makesNoPatches = true
 		c.Subgroups = append(c.Subgroups, c.byPlace(sharer, state.Panels.Must(v, panel), v.summedOn(panel))...)
@@ -84,7 +84,7 @@ func (v *View) addSubgroups(c *cohorts, name string) {
 
 // summedOn returns the seats of the cells that a panel has joined, rising.
 func (v *View) summedOn(panel string) []uint32 {
-	if isFinal(panel) {
+	if v.isFinal(panel) {
 		return state.Finals.Get(v, form.ChallengeOf(panel)).GetCohort()
 	}
 	return celled(state.Panels.Must(v, panel))

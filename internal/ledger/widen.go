@@ -16,7 +16,12 @@ import (
 
 // widen begins a tally again, with noise that its own share pays for over most of a cohort of so many hospitals.
 func (s *step) widen(t *wire.Tally, hospitals int) {
-	t.NoiseWidth = max(uint32(form.SizeNoiseFor(s.SpecOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1)
+	spec := s.SpecOf(t.Panel)
+	sizing := form.SizeNoiseFor(spec, t.Reserved, hospitals*9/10)
+	if spec.SealedFinal && t.Entered != 0 {
+		sizing = form.SizeSealedNoise(spec, t.Reserved, hospitals)
+	}
+	t.NoiseWidth = max(uint32(sizing.Width), t.NoiseWidth+1)
 	t.Widenings++
 	s.forgetReports(t)
 }

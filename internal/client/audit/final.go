@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -57,13 +59,16 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 			continue
 		}
 		if !isFinalist(t) {
+			if (t.ForFinal && t.Seal != nil) || (challenge.GetSpec().GetNoBoard() && !t.ForFinal) {
+				c.find("tally %d may be scored only in the final of %s", t.Number, name)
+			}
 			chosen := choiceOf(r.teams[t.Team], name)
 			if challenge.GetClosed() && !challenge.Withdrawn && challenge.Spec.GetFinalPatienceMs() != 0 && (chosen == 0 || chosen == t.Number) {
 				due[place] = t
 			}
 			continue
 		}
-		if sent := due[place]; sent.GetNumber() != t.Entered || t.Panel != name+"/final" || string(wire.Encode(sent.Submission)) != string(wire.Encode(t.Submission)) {
+		if sent := due[place]; sent.GetNumber() != t.Entered || t.Panel != form.PanelOfFinal(challenge.GetSpec()) || string(wire.Encode(sent.Submission)) != string(wire.Encode(t.Submission)) {
 			c.find("tally %d is not the one submission that %s sent to the final of %s", t.Number, t.Team, name)
 		}
 		delete(due, place)
@@ -106,4 +111,12 @@ func keepsTerms(old, c *wire.Challenge) bool {
 	is.Title, is.Description, is.Contact = was.Title, was.Description, was.Contact
 	is.ClosesMs, is.EarlierClosesMs, is.MaxModelBytes, is.MaxModelCost = was.ClosesMs, was.EarlierClosesMs, was.MaxModelBytes, was.MaxModelCost
 	return onlyRise && proto.Equal(was, is)
+}
+
+// boardOf returns the name of the board that a tally's score belongs on.
+func boardOf(t *wire.Tally) string {
+	if isFinalist(t) {
+		return form.FinalPanel(form.ChallengeOf(t.Panel))
+	}
+	return strings.TrimSuffix(t.Panel, "/test")
 }

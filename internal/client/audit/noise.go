@@ -16,10 +16,18 @@ const fewestScores = 16
 // the total against the challenge's budget and against the ledger's own account.
 func (r *Record) noise(scores []*wire.Tally) Check {
 	c := Check{Name: "noise"}
-	accounts, used, noisy := map[string]*wire.Account{}, map[[2]string]uint32{}, 0
+	accounts, used, noisy, unscored := map[string]*wire.Account{}, map[[2]string]uint32{}, 0, 0
+	finalists := map[string]uint64{} // by panel
+	for _, t := range scores {
+		if isFinalist(t) {
+			finalists[t.Panel]++
+		} else if t.ForFinal {
+			unscored++
+		}
+	}
 	for _, t := range scores {
 		spec := r.challenges[r.panels[t.Panel].GetChallenge()].GetSpec()
-		if spec.GetNoise() == nil {
+		if spec.GetNoise() == nil || t.ForFinal {
 			continue
 		}
 		noisy++
@@ -33,16 +41,19 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 				c.find("tally %d is submission number %d of %s, and each team has %d", t.Number, used[who], t.Team, spec.Noise.ScoresPerTeam)
 			}
 		}
+		isGaussian := spec.Noise.Study || (spec.SealedFinal && isFinalist(t))
 		switch hospitals := len(t.Seal.GetCohort()); {
-		case t.NoiseWidth < 2 || (spec.Noise.Study && t.NoiseWidth < 32):
+		case t.NoiseWidth < 2 || (isGaussian && t.NoiseWidth < 32):
 			c.find("tally %d lacks the noise that its challenge calls for", t.Number)
 		case t.Seal == nil && t.Dropped != nil:
 		case t.Seal == nil:
 			accounts[t.Panel].Reserved += t.Reserved
-		case hospitals < 2 || t.Seal.Cost != noiseCost(tablesOf(spec), hospitals, t.NoiseWidth, spec.Noise.Study):
+		case hospitals < 2 || t.Seal.Cost != noiseCost(tablesOf(spec), hospitals, t.NoiseWidth, isGaussian):
 			c.find("tally %d was not charged what its noise and its cohort cost", t.Number)
-		case !spec.Noise.Study && t.Seal.Cost > ownBudget(spec)/fewestScores:
+		case !isGaussian && t.Seal.Cost > ownBudget(spec)/fewestScores:
 			c.find("tally %d takes more of the privacy budget than one score may", t.Number)
+		case isFinalist(t) && t.Seal.Cost > ownBudget(spec)/finalists[t.Panel]:
+			c.find("tally %d takes more than an equal share of its final's privacy budget", t.Number)
 		default:
 			accounts[t.Panel].Spent += t.Seal.Cost
 		}
@@ -60,7 +71,7 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 		}
 	}
 	c.Claim = fmt.Sprintf("%d tallies on %d sets of records have noise, and together keep to the privacy budget of each; the other %d are in challenges that chose exact counts",
-		noisy, len(accounts), len(scores)-noisy)
+		noisy, len(accounts), len(scores)-noisy-unscored)
 	return c
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -156,7 +155,7 @@ func (r *Record) checkBoards(tallies []*wire.Tally) Check {
 		for n := range r.boards[name].Rows {
 			row := r.rows[fmt.Sprint(name, "/", n)]
 			t := unlisted[row.GetTally()]
-			if t == nil || strings.TrimSuffix(t.Panel, "/test") != name || !proto.Equal(row, rowOf(t)) {
+			if t == nil || boardOf(t) != name || !proto.Equal(row, rowOf(t)) {
 				c.find("row %d of %s is not a published score, or is there twice", n, name)
 				break
 			}

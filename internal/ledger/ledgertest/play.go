@@ -26,7 +26,7 @@ func (c *Consortium) Launch(spec *wire.ChallengeSpec, records []uint64, teams ..
 	var entries [][]byte
 	for seat, n := range records {
 		entries = append(entries, c.Enrol(HospitalName(uint32(seat)), spec.Name, n, 0))
-		if form.HasFinal(spec) {
+		if form.HasFinal(spec) && !spec.NoBoard {
 			entries = append(entries, c.EnrolFinal(HospitalName(uint32(seat)), spec.Name, n))
 		}
 	}

@@ -186,6 +186,9 @@ func (r *reuse) checkReuse() {
 		t := r.tally(number)
 		panel, challenge := ledgertest.Must(r.view.Panel(t.Panel)), form.ChallengeOf(t.Panel)
 		switch {
+		case t.ForFinal:
+			r.require(r.revoked && t.Seal == nil, "tally %d is saved only for the final, though no revocation has suspended its board", number)
+			continue
 		case t.Seal == nil:
 			leftNoCohort := r.revoked && strings.Contains(ledgertest.Must(r.view.Status(t)).Held, "without its revoked hospitals")
 			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || (r.revoked && state.WasGivenUp(t)), "tally %d has no cohort, though every hospital that it asks has reported: %s", number, ledgertest.Must(r.view.Status(t)).Held)

@@ -21,6 +21,15 @@ func RescoreID(previous []byte) []byte { return wire.Digest("rescore", previous)
 // IsFirstScore reports whether a tally is a submission's own, and none that the rules began.
 func IsFirstScore(t *wire.Tally) bool { return t.Job == nil && t.Entered == 0 && t.Rescores == 0 }
 
+// IsCollecting reports whether a tally still takes reports.
+func IsCollecting(t *wire.Tally) bool { return t.Seal == nil && t.Dropped == nil && !t.ForFinal }
+
+// NotScored returns the refusal of anything that needs the score of a submission which was saved only for the final.
+func NotScored(t *wire.Tally) error {
+	return wire.Refuse(wire.Reason_REASON_NOT_FOUND,
+		"submission %d is saved for the final of %s, and has no score of its own; \"tallyboard status %[1]d\" shows its part in that", t.Number, form.ChallengeOf(t.Panel))
+}
+
 // FinalistID is the id of the tally that scores a submission in the final.
 func FinalistID(submission []byte) []byte { return wire.Digest("finalist", submission) }
 

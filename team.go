@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -66,6 +68,12 @@ type Submission struct {
 	// Model is the file that was sent, and is scored. If inference is proved, that is the entry's integer model.
 	// Keep it with the receipt: [Trust.Verify] takes it, and "tallyboard model export" writes it as ONNX.
 	Model []byte
+	// OnlyForFinal means that it gets no score before the close, when [Team.Wait] gives that of the final, if it counts there.
+	OnlyForFinal bool
+	// In a challenge with a final, Counts says whether this is the team's model there, and Closes is when that is scored. Final has both in words.
+	Counts bool
+	Closes time.Time
+	Final  string
 	// Warnings say what the trial could not check, and what [Entry.Force] overruled.
 	Warnings []string
 }
@@ -147,7 +155,11 @@ func (t *Team) send(ctx context.Context, e Entry, file []byte, tried fitted, sou
 	if err != nil {
 		return nil, exported(err)
 	}
-	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: status.File, Warnings: tried.warnings}, nil
+	saved := &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: status.File, Warnings: tried.warnings}
+	if f := status.Final; f != nil {
+		saved.OnlyForFinal, saved.Counts, saved.Closes, saved.Final = status.Stage == ledger.Entered, f.Counts == status.Tally, f.Closes, f.Words
+	}
+	return saved, nil
 }
 
 // fitted is what a model that may be sent has from its trial.
@@ -227,15 +239,23 @@ func tryHere(ctx context.Context, m *prepare.Model, o trial.Options, force bool)
 // of inference are checked too if this Team submitted the model.
 func (t *Team) Wait(ctx context.Context, id string) (*Score, error) {
 	defer t.keep()
-	binary, err := hex.DecodeString(id)
-	if err != nil || len(binary) != wire.HashSize {
-		return nil, fmt.Errorf("%.80q is not the id of a submission; give the ID that Submit returned", id)
+	binary, err := parseID(id)
+	if err != nil {
+		return nil, err
 	}
 	checked, err := t.client.Wait(ctx, binary, nil)
 	if err != nil {
 		return nil, exported(err)
 	}
 	return scoreOf(checked.Proved, checked.Data)
+}
+
+func parseID(id string) ([]byte, error) {
+	binary, err := hex.DecodeString(id)
+	if err != nil || len(binary) != wire.HashSize {
+		return nil, fmt.Errorf("%.80q is not the id of a submission; give the ID that Submit returned", id)
+	}
+	return binary, nil
 }
 
 // Refusal is the consortium's answer that a request changed nothing.

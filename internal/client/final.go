@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -32,7 +33,7 @@ func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.Panel, err = v.Panel(form.FinalPanel(challenge))
+		f.Panel, err = v.Panel(form.PanelOfFinal(f.Challenge.Spec))
 		if err != nil {
 			return nil, err
 		}
@@ -40,6 +41,34 @@ func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 		f.Published = int(end.GetRows())
 		return f, err
 	})
+}
+
+// A FinalEntry says which of a team's submissions goes to a challenge's final, and when.
+type FinalEntry struct {
+	// Counts is the number of that submission. Chosen means that the team has named it, and otherwise it is the latest.
+	Counts uint64    `json:"counts"`
+	Chosen bool      `json:"chosen"`
+	Closes time.Time `json:"closes"`
+	// Finalist is as in [ledger.Status].
+	Finalist uint64 `json:"finalist,omitempty"`
+	// Words says all that to the team, of the submission in question.
+	Words string `json:"words"`
+}
+
+func finalEntryOf(s *ledger.Status) *FinalEntry {
+	entrant, words := state.EntrantOf(s.Team, s.Spec.Name), s.PartInFinal()
+	if words == "" {
+		return nil
+	}
+	return &FinalEntry{state.Entered(entrant), entrant.Chosen != 0, time.UnixMilli(s.Spec.ClosesMs).UTC(), s.Finalist, words}
+}
+
+// PartInFinal is the words of [Status.Final], or "".
+func (s *Status) PartInFinal() string {
+	if s.Final == nil {
+		return ""
+	}
+	return s.Final.Words
 }
 
 // Shortlist starts the final of a closed challenge that the client's key organises, for these teams. It cannot be undone.

@@ -38,6 +38,8 @@ type Status struct {
 	Rescores   uint64 `json:"rescores,omitempty"`
 	RescoredAs uint64 `json:"rescored_as,omitempty"`
 	RescoreDue bool   `json:"rescore_due,omitempty"`
+	// Final is set for a team's own single model, in a challenge that has a final.
+	Final *FinalEntry `json:"final,omitempty"`
 
 	Saved       time.Time `json:"saved"`
 	SavedHeight uint64    `json:"saved_height"`
@@ -57,8 +59,6 @@ type Status struct {
 	File []byte `json:"-"`
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
-	// Entrant is the tally that goes to the challenge's final for being the team's latest. It is 0 if there is no final, or the team has chosen.
-	Entrant uint64 `json:"-"`
 	// KeptOut is as in [ledger.Status].
 	KeptOut wire.Grounds `json:"-"`
 
@@ -318,8 +318,9 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		sealed:       t.Seal.GetReports(),
 		counts:       t.Result.GetCounts(),
 	}
-	if entrant := state.EntrantOf(s.Team, s.Spec.Name); entrant.GetChosen() == 0 {
-		status.Entrant = state.Entered(entrant)
+	status.Final = finalEntryOf(s)
+	if s.LeftOut {
+		status.dropped = wire.Refuse(wire.Reason_REASON_CLOSED, "submission %d will never be scored: %s", t.Number, status.Final.Words)
 	}
 	if s.Stage != ledger.Published {
 		return status, nil

@@ -2,8 +2,12 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,4 +57,27 @@ func (s *step) askForDeferred(duty *wire.Duty) {
 			s.oblige(duty.Panel, duty.Seat, number)
 		}
 	}
+}
+
+// FinalProgress says how many reports the hospitals on a final's panel have sent, before its seal. It takes their records, by seat.
+func FinalProgress(spec *wire.ChallengeSpec, final *wire.Final, panel *wire.Panel, hospitals []*wire.Hospital) string {
+	seats, owed := unrevoked(panel, willing(panel)), 0
+	var behind []string
+	for _, seat := range seats {
+		duty := DutyOn(hospitals[seat], form.PanelOfFinal(spec))
+		owed += len(duty.GetOwed())
+		if from, _ := slices.BinarySearch(final.Tallies, duty.GetDeferredFrom()); duty.GetDeferredFrom() != 0 {
+			owed += len(final.Tallies) - from
+		}
+		if len(duty.GetOwed()) > len(duty.GetOverruns()) { // to name one that only overruns would pass on what a model found out
+			behind = append(behind, panel.Seats[seat].Hospital)
+		}
+	}
+	all := len(seats) * len(final.Tallies)
+	words := fmt.Sprintf("hospitals have sent %d of %d reports", max(all-owed, 0), all)
+	if len(behind) > 0 && len(behind) <= maxNamed && 2*len(behind) < len(seats) {
+		words += fmt.Sprintf("; the rest are owed by %s, and one that sends nothing for %v is left out",
+			strings.Join(behind, ", "), time.Duration(spec.FinalPatienceMs)*time.Millisecond)
+	}
+	return words
 }

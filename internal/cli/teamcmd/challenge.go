@@ -50,9 +50,10 @@ type challengeInfo struct {
 	// LeastThreshold is how few members could decrypt its reports, if a smaller roster than the present one has had shares of its key.
 	LeastThreshold int `json:"least_threshold,omitempty"`
 
-	admitted    *wire.Challenge
-	spec        *wire.ChallengeSpec
-	whyTooLarge string
+	savesForFinal bool
+	admitted      *wire.Challenge
+	spec          *wire.ChallengeSpec
+	whyTooLarge   string
 	// What sharing its records would cost a later challenge, if it opened now.
 	whyLeftOut string
 	wouldWait  bool
@@ -100,6 +101,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		return nil, err
 	}
 	info.Open, info.Suspended, info.Revoked = info.Phase == ledger.Open && !suspension.Refuses, suspension.Why, ledger.RevokedHospitals(panel)
+	info.savesForFinal = suspension.ForFinal
 	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
 	info.whyTooLarge, info.Excluded = ledger.DescribeTooLarge(admitted.Spec, panel), ledger.ExcludedHospitals(panel)
 	if len(panel.Seats) >= int(info.MinHospitals) && !info.Unbalanced {
@@ -158,7 +160,13 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 		if c.FinalShortlist > 0 {
 			whom = fmt.Sprintf(", for at most %d teams that the organiser names", c.FinalShortlist)
 		}
-		fmt.Fprintf(w, "final\tafter the close, on other records%s; see \"tallyboard final\"\n", whom)
+		how := "after the close, on other records"
+		if c.spec.NoBoard {
+			how = "sealed: submissions are only saved, and at the close one model of each team is scored on all the records"
+		} else if c.spec.SealedFinal {
+			how = "sealed: " + how + ", and it takes submissions that the leaderboard has no score left for"
+		}
+		fmt.Fprintf(w, "final\t%s%s; see \"tallyboard final\"\n", how, whom)
 	}
 }
 
@@ -180,8 +188,11 @@ func (c *challengeInfo) writeNoise(w io.Writer) {
 		fmt.Fprintln(w, "noise\toff: scores are exact counts, from which a crafted model can read patients' records")
 		return
 	}
-	sigma := form.SizeNoise(c.spec, len(c.Hospitals)).Width.Sigma(max(len(c.Hospitals), int(c.MinHospitals)))
-	fmt.Fprintf(w, "noise\tsigma %.1f in each count, for %d teams with %d scores each; %s\n", sigma, c.Noise.Teams, c.Noise.ScoresPerTeam, c.Budget)
+	sizing, whom := form.SizeNoise(c.spec, len(c.Hospitals)), fmt.Sprintf("for %d teams with %d scores each", c.Noise.Teams, c.Noise.ScoresPerTeam)
+	if most := ledger.MostFinalists(c.spec); c.spec.NoBoard {
+		sizing, whom = form.SizeFinalNoise(c.spec, len(c.Hospitals), most), fmt.Sprintf("with %d finalists, and less with fewer", most)
+	}
+	fmt.Fprintf(w, "noise\tsigma %.1f in each count, %s; %s\n", sizing.Width.Sigma(max(len(c.Hospitals), int(c.MinHospitals))), whom, c.Budget)
 	if most := c.Noise.Withdrawals; most > 0 {
 		fmt.Fprintf(w, "withdrawals\teach hospital may leave out up to %d records, for patients who ask for it\n", most)
 	}
@@ -191,6 +202,9 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
 	if c.Suspended != "" {
 		fmt.Fprintf(w, "\t%s\n", c.Suspended)
+	}
+	if c.Suspended != "" && c.savesForFinal {
+		fmt.Fprintln(w, "\tsubmissions are still saved, for the final")
 	}
 	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
@@ -371,7 +385,7 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		if len(info.TooLarge) > 0 && !*early {
 			return fmt.Errorf("%s. Opening cannot be undone, so first enrol more hospitals, or ask for fewer records there, or add --early", info.whyTooLarge)
 		}
-		if final, err := c.Final(ctx, args[0]); err == nil {
+		if final, err := c.Final(ctx, args[0]); err == nil && !info.spec.NoBoard {
 			a.warnOfFinal(info.spec, final.Panel)
 			if why, _, _ := foresee(ctx, c, info.admitted, form.FinalPanel(args[0])); why != "" {
 				a.Note("warning: in the final, %s.", why)

@@ -4,19 +4,23 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func (a *app) final() *cobra.Command {
-	return cli.Group("final", "Choose a model for a challenge's blind final, or see where that stands", a.finalChoose(), a.finalShortlist(), a.finalShow())
+	return cli.Group("final", "Choose a model for a challenge's blind final, see where that stands, or wait for its result", a.finalChoose(), a.finalShortlist(), a.finalShow(), a.finalWait())
 }
 
 func (a *app) finalChoose() *cobra.Command {
@@ -47,6 +51,9 @@ type finalInfo struct {
 	Challenge string       `json:"challenge"`
 	Phase     ledger.Phase `json:"phase"`
 	Hospitals []string     `json:"hospitals"`
+	Closes    time.Time    `json:"closes"`
+	// Progress says how far the hospitals have come, from the final's start to its seal.
+	Progress string `json:"progress,omitempty"`
 	// Shortlist is the most teams that the organiser may name, or 0 if all are in. Until it has, Finalists has all that have submitted.
 	Shortlist       uint32 `json:"shortlist,omitempty"`
 	AwaitsShortlist bool   `json:"awaits_shortlist,omitempty"`
@@ -89,13 +96,44 @@ func (a *app) finalShow() *cobra.Command {
 	return cmd
 }
 
+func (a *app) finalWait() *cobra.Command {
+	var challenge string
+	cmd := &cobra.Command{
+		Use:   "wait --challenge NAME",
+		Short: "Wait for a final's result, and check the receipt of every finalist",
+		Long: `Wait for the close and then for the final, however long that takes, and show how far it has come.
+Then check each finalist's receipt, and show the ranking. Proofs of inference rest on the members' word here, since only a team has its model.`,
+		Args: cobra.NoArgs,
+	}
+	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
+	folder := cmd.Flags().String("receipts", "", "keep the receipts in this `FOLDER`, as CHALLENGE-NUMBER.receipt")
+	a.Online(cmd, "", func(_ context.Context, c *cli.Connection, _ []string) error {
+		if *folder != "" {
+			if err := os.MkdirAll(*folder, 0o755); err != nil {
+				return err
+			}
+		}
+		b, err := c.WaitFinal(cmd.Context(), challenge, func(words string) { a.Confirm("%s", words) }, func(r *client.Receipt) (err error) {
+			if *folder != "" {
+				_, err = a.saveReceipt(c, r, filepath.Join(*folder, fmt.Sprintf("%s-%d.receipt", challenge, r.Score.Tally)))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return a.Print(b, func(w io.Writer) { writeLeaderboard(w, b) })
+	})
+	return cmd
+}
+
 func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*finalInfo, error) {
 	final, err := c.Final(ctx, challenge)
 	if err != nil {
 		return nil, err
 	}
 	info := &finalInfo{
-		Challenge: challenge, Phase: ledger.PhaseOf(final.Challenge), Published: final.Published,
+		Challenge: challenge, Phase: ledger.PhaseOf(final.Challenge), Published: final.Published, Closes: time.UnixMilli(final.Challenge.Spec.ClosesMs).UTC(),
 		Hospitals: []string{}, Cohort: []string{}, Finalists: []finalist{},
 		Shortlist: final.Challenge.Spec.FinalShortlist, AwaitsShortlist: ledger.AwaitsShortlist(final.Challenge, final.Final),
 	}
@@ -110,6 +148,12 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	}
 	if err := info.readFinalists(ctx, c, final.Tallies); err != nil {
 		return nil, err
+	}
+	if final.Sealed == nil {
+		info.Progress, err = c.FinalProgress(ctx, final)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if c.Key == nil || info.Phase == ledger.Withdrawn {
 		return info, nil
@@ -187,7 +231,7 @@ func (f *finalInfo) stage() string {
 	case f.Phase != ledger.Closed && f.Shortlist > 0:
 		return fmt.Sprintf("starts after the close, for at most %d teams that the organiser names", f.Shortlist)
 	case f.Phase != ledger.Closed:
-		return "starts at the close"
+		return "starts at the close, on " + f.Closes.Format(cli.TimeFormat)
 	case len(f.Finalists) == 0:
 		return "no team had submitted by the close"
 	case left == 0:
@@ -200,6 +244,9 @@ func (f *finalInfo) stage() string {
 
 func (f *finalInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "final of\t%s\nstage\t%s\nhospitals\t%d: %s\nteams\t%d\n", f.Challenge, f.stage(), len(f.Hospitals), cli.Few(f.Hospitals), len(f.Finalists))
+	if f.Progress != "" {
+		fmt.Fprintf(w, "progress\t%s\n", f.Progress)
+	}
 	if f.NotShortlisted {
 		fmt.Fprintln(w, "you send\tnothing, since the team is not on the shortlist")
 	} else if f.Chosen {
@@ -224,5 +271,5 @@ func (f *finalInfo) write(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintln(w, "\n\"tallyboard status SUBMISSION\" says what one waits for, and \"tallyboard leaderboard --final\" ranks them.")
+	fmt.Fprintln(w, "\n\"tallyboard status SUBMISSION\" says what one waits for, and \"tallyboard final wait\" checks and ranks them.")
 }

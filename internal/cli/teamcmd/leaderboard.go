@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +40,14 @@ Once the hospitals are back, a score that left some out is scored again, and the
 			read = func(ctx context.Context, challenge string) (*board.Board, error) { return c.Top(ctx, challenge, *top) }
 		}
 		b, err := read(ctx, challenge)
+		if err == nil && !*final && len(b.Groups) == 0 {
+			if f, err := c.Final(ctx, challenge); err == nil && f.Challenge.Spec.NoBoard { // the final's is its only board
+				*final = true
+			}
+			if *final {
+				b, err = c.FinalBoard(ctx, challenge)
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -47,6 +56,8 @@ Once the hospitals are back, a score that left some out is scored again, and the
 				a.Note("warning: %s was withdrawn, so its final will have no scores.", challenge)
 			} else if err == nil && ledger.AwaitsShortlist(f.Challenge, f.Final) {
 				a.Note("warning: the final waits for its organiser's shortlist.")
+			} else if err == nil && f.Challenge.Spec.NoBoard && !f.Challenge.Closed {
+				a.Note("Nothing is scored before the close, on %s. %d teams have entered so far.", time.UnixMilli(f.Challenge.Spec.ClosesMs).UTC().Format(cli.TimeFormat), len(f.Teams))
 			} else if err == nil && len(b.Scores) < len(f.Teams) {
 				a.Note("warning: %d of %d finalists have a score; \"tallyboard final show\" says more.", len(b.Scores), len(f.Teams))
 			}
@@ -92,6 +103,10 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		columns = slices.Insert(columns, 0, "ranked as", "tied for")
 		fmt.Fprintln(w, "Each is ranked as its figure made worse by what noise is likely to have added, and is tied for the places that noise cannot tell from its own.")
 	}
+	if hasBounds && b.Sealed {
+		columns = slices.Insert(columns, 2, "if fair")
+		fmt.Fprintln(w, "Those ties allow for one hospital that widens its noise as far as it can. IF FAIR has them if none has.")
+	}
 	for _, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
 		if !group.Proved && b.Groups[0].Proved {
@@ -104,6 +119,9 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t", s.Place(), s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			if hasBounds {
 				fmt.Fprintf(w, "%s\t%s\t", figure(s.RankBound), s.Tied)
+			}
+			if hasBounds && b.Sealed {
+				fmt.Fprintf(w, "%s\t", s.TiedIfFair)
 			}
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))

@@ -36,6 +36,12 @@ func (a *app) receipt() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if status.Final != nil && status.Final.Finalist != 0 {
+			status, err = c.TallyStatus(ctx, status.Final.Finalist)
+		}
+		if err != nil {
+			return err
+		}
 		if err := status.Err(); err != nil {
 			return err
 		}

@@ -68,6 +68,9 @@ func (a *app) printStatus(s *client.Status) error {
 	}
 	return a.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), s.Allowance.Words)
+		if s.Final != nil && s.Stage != ledger.Entered {
+			fmt.Fprintf(w, "final\t%s\n", s.Final.Words)
+		}
 		if s.Score == nil {
 			writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
 			return
@@ -80,6 +83,9 @@ func (a *app) printStatus(s *client.Status) error {
 
 func stage(s *client.Status) string {
 	text := string(s.Stage)
+	if s.Stage == ledger.Entered {
+		text += ": " + s.PartInFinal()
+	}
 	if s.WaitsFor != "" {
 		text += ": " + s.WaitsFor
 	}

@@ -25,6 +25,7 @@ func (a *app) submit() *cobra.Command {
 		Short: "Submit a model to a challenge",
 		Long: `Submit a model to a challenge. The command returns once the submission is saved on the ledger,
 or with --wait once it has a score. Sending the same model again, with the same sample, is safe and takes no more quota.
+One that is saved only for the challenge's final gets no score before the close, so the command then returns at once, and says which one counts.
 
 The model first runs here on sample records, to try it and to fit the bins that it brings.
 They are the challenge's own, or else those of --sample, and stay on this machine.
@@ -100,11 +101,13 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		if err != nil {
 			return err
 		}
-		if !bins.GetPair() {
-			a.warnIfNotEntered(ctx, c, status)
-		}
+		a.warnIfNotEntered(status)
 		receipt := cmp.Or(wait.receipt, beside, fmt.Sprintf("%s-%d", status.Challenge, status.Tally))
 		a.keepIntegerModel(status.File, keep, receipt, []string{args[0], against})
+		if status.Stage == ledger.Entered { // its score may be months away, so even --wait ends here
+			defer a.Note("It has no score before the final. \"tallyboard status %d --wait\" waits for that.", status.Tally)
+			return a.printStatus(status)
+		}
 		if wait.on {
 			a.Confirm("saved as submission %d; %s", status.Tally, status.Allowance.Words)
 			return a.await(cmd.Context(), c, status, wait)
@@ -115,10 +118,10 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 	return cmd
 }
 
-// warnIfNotEntered is for a model that was sent before. It stays the same submission, and so does not become the team's latest.
-func (a *app) warnIfNotEntered(ctx context.Context, c *cli.Connection, status *client.Status) {
-	if status.Entrant != 0 && status.Entrant != status.Tally {
-		a.Note("warning: submission %d is the team's entry for the final, and this is submission %d. To send this one, run \"tallyboard final choose %d\".", status.Entrant, status.Tally, status.Tally)
+// warnIfNotEntered is for a model that does not go to the final: the team has chosen another, or has sent this one before and another since.
+func (a *app) warnIfNotEntered(status *client.Status) {
+	if f := status.Final; f != nil && f.Counts != status.Tally {
+		a.Note("warning: submission %d is the team's entry for the final, and this is submission %d. To send this one, run \"tallyboard final choose %[2]d\".", f.Counts, status.Tally)
 	}
 }
 

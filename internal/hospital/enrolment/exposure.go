@@ -90,7 +90,7 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 		return nil, err
 	}
 	e.describeCohort(spec, panel, seatOf(r.site.Name, st.set))
-	if st.WithoutFinal && form.HasFinal(spec) {
+	if st.WithoutFinal && form.HasFinal(spec) && !spec.NoBoard {
 		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
 	}
 	return e, nil

@@ -112,6 +112,7 @@ func (a agreement) readers() (l lines) {
 		sizes += ", roughly how many are in each subgroup"
 	}
 	l.add("Anyone learns the hospital's name, %s, and when it reports. No noise covers those.", sizes)
+	l.addIf(a.isScored() && a.terms.NoBoard, "No model is run on the test set before the close. Then one model of each team is scored on it, once.")
 	if a.isScored() {
 		teams := "any team that the organiser invites"
 		if a.sets[0].NeedsApproval {
@@ -152,6 +153,7 @@ func (a agreement) risks() (l lines) {
 		"and how common an outcome is here. Noise hides a patient, and not a hospital. No check can rule this out.")
 	if noise := a.terms.Noise; noise != nil && a.isScored() {
 		l.add("A PATIENT, IN PART. All scores on a set together have %s", worstOf(noise.Budget, noise.Delta))
+		l.addIf(a.terms.SealedFinal, "The final spends all of its budget at once, in equal shares among the teams that enter. If only one does, its model has all of it.")
 		l.addIf(a.terms.SameRecordsAs != "", "That budget is shared with %s, which has the same patients.", a.terms.SameRecordsAs)
 	} else if a.isScored() {
 		l.add("ANY PATIENT. Scores have NO NOISE. A team can read patients' outcomes, and whole records, from them.")

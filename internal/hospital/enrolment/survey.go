@@ -160,6 +160,9 @@ func (r *registrar) termsOf(st *standing, view *ledger.View) (_ *wire.ChallengeS
 	if st.Panel == form.FinalPanel(st.Challenge) && !form.HasFinal(challenge.Spec) {
 		return nil, nil, fmt.Errorf("%s has no final; remove final_records from the settings", st.Challenge)
 	}
+	if st.Panel == form.FinalPanel(st.Challenge) && challenge.Spec.NoBoard {
+		return nil, nil, fmt.Errorf("%s has no leaderboard, so its final is on the records themselves; put all the patients there, and remove final_records from the settings", st.Challenge)
+	}
 	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
 	st.leastThreshold, err = view.LeastThreshold(challenge.KeyEpoch)
 	if err != nil {

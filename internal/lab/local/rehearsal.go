@@ -77,7 +77,7 @@ func ReadRehearsal(challengeFile, recordsFolder string) (*Rehearsal, error) {
 // path returns where a hospital has a set, or "" if it has none.
 func (r *Rehearsal) path(hospital int, subfolder string) string {
 	path := filepath.Join(r.folder, subfolder, r.names[hospital])
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || (subfolder == "final" && !r.file.HasFinal()) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || (subfolder == "final" && (!r.file.HasFinal() || r.spec.NoBoard)) {
 		return ""
 	}
 	return path
@@ -113,7 +113,7 @@ func (r *Rehearsal) LayOut(dir, binary string, sizes Sizes) (*Consortium, error)
 			return generous(path), err
 		},
 	}
-	if r.file.HasFinal() {
+	if r.file.HasFinal() && !r.spec.NoBoard {
 		own.FinalRecords = func(index int, _ string) (string, error) {
 			return checked(index, "final", form.FinalPanel(r.spec.Name))
 		}

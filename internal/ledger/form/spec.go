@@ -231,9 +231,9 @@ func CheckText(what, text string, maxBytes int) error {
 }
 
 // NeedsEveryHospital reports whether a panel is too small for any cohort to leave a hospital out.
-// The rule against subtraction lets it be divided only into parts of at least K.
+// The rule against subtraction lets it be divided only into parts of at least K. With no leaderboard there is one sum, and nothing to subtract.
 func NeedsEveryHospital(spec *wire.ChallengeSpec, seats int) bool {
-	return seats > 0 && seats < 2*int(spec.MinHospitals)
+	return !spec.NoBoard && seats > 0 && seats < 2*int(spec.MinHospitals)
 }
 
 // CheckSpecSize refuses terms that no approval has room for. The rules refuse such an entry unread.

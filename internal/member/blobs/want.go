@@ -73,7 +73,7 @@ func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err 
 	} else if t.Dropped == nil {
 		err = errors.Join(err, k.keepVouched(ctx, t))
 	}
-	return t.Result != nil || t.Dropped != nil, err
+	return t.Result != nil || t.Dropped != nil || t.ForFinal, err
 }
 
 // keepVouched fetches the reports that this member has vouched for, and that do not count yet. One that a quorum lacks is no loss,

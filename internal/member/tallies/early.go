@@ -90,7 +90,7 @@ func (w *Worker) awaitTally(ctx context.Context, number uint64, look func(*wire.
 		if err != nil {
 			return err
 		}
-		if t.Result != nil || t.Dropped != nil {
+		if t.Result != nil || t.Dropped != nil || t.ForFinal {
 			look(t, nil)
 			return nil
 		}

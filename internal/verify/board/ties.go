@@ -24,11 +24,11 @@ func (t Tie) IsZero() bool { return t == Tie{} }
 
 // findTies calls set for each ranked score with noise that is tied with another. Two are tied unless their figures differ by more than noise would make
 // them one time in twenty. That is not transitive, so each score has a range of places, and no groups are made.
-func findTies(scores []Ranked, counts func(*Ranked) bool, set func(*Ranked, Tie)) {
+func findTies(scores []Ranked, counts func(*Ranked) bool, reachOf func(*Ranked) float64, set func(*Ranked, Tie)) {
 	var lows, highs []float64
 	for i := range scores {
-		if s := &scores[i]; s.Rank > 0 && counts(s) && s.reach > 0 {
-			lows, highs = append(lows, s.figure-s.reach), append(highs, s.figure+s.reach)
+		if s := &scores[i]; s.Rank > 0 && counts(s) && reachOf(s) > 0 {
+			lows, highs = append(lows, s.figure-reachOf(s)), append(highs, s.figure+reachOf(s))
 		}
 	}
 	slices.Sort(lows)
@@ -40,9 +40,9 @@ func findTies(scores []Ranked, counts func(*Ranked) bool, set func(*Ranked, Tie)
 			continue
 		}
 		place++
-		notBetter := sort.Search(len(lows), func(j int) bool { return lows[j] > s.figure+s.reach })
-		first, last := len(lows)-notBetter+1, len(highs)-sort.SearchFloat64s(highs, s.figure-s.reach)
-		if s.Rank > 0 && s.reach > 0 && first < last && s.isLate {
+		notBetter := sort.Search(len(lows), func(j int) bool { return lows[j] > s.figure+reachOf(s) })
+		first, last := len(lows)-notBetter+1, len(highs)-sort.SearchFloat64s(highs, s.figure-reachOf(s))
+		if s.Rank > 0 && reachOf(s) > 0 && first < last && s.isLate {
 			set(s, Tie{min(first, place), max(last, place)})
 		}
 	}

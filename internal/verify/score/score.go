@@ -170,6 +170,14 @@ func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 	}
 	s.unranked = s.WhyUnranked(spec.RankBy)
 	s.rankBy, s.merit, s.margin = spec.RankBy, s.formulas.Merit(spec.RankBy), metrics.Margin(tries)
+	if s.Final && spec.SealedFinal {
+		// A summed figure has the same noise for every finalist, so there is no luck to choose. Nor can a team choose to be hit by a hospital's.
+		s.merit, s.unranked = s.scored.FinalistMerit(spec.RankBy), ""
+		s.margin *= s.merit.FairShare
+		if s.merit.Summed {
+			s.margin = 0
+		}
+	}
 	if s.Privacy.HasNoise() && s.FiguresVersion > 1 && s.merit.Figure != nil && s.unranked == "" {
 		s.RankBound = new(s.merit.Bound(metrics.Find(s.rankBy), s.margin))
 	}

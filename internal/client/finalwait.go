@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+)
+
+// WaitFinal returns a final's board, once the receipt of every finalist is checked. It calls progress when there is news, and keep with each receipt,
+// one call at a time. It does not wait for a finalist that the final was sealed without, and tells progress why that has no score.
+func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(string), keep func(*Receipt) error) (*board.Board, error) {
+	final, err := c.waitUntilSealed(ctx, challenge, progress)
+	if err != nil {
+		return nil, err
+	}
+	var telling sync.Mutex
+	checked := 0
+	checking, inCheck := errgroup.WithContext(ctx)
+	checking.SetLimit(2 * runtime.GOMAXPROCS(0)) // so that one receipt is on its way while another is checked
+	for _, number := range final.Tallies {
+		checking.Go(func() error {
+			status, err := c.TallyStatus(inCheck, number)
+			var receipt *Receipt
+			if err == nil && status.sealed != nil {
+				receipt, err = c.Wait(inCheck, status.ID, nil)
+			}
+			if err != nil {
+				return err
+			}
+			telling.Lock()
+			defer telling.Unlock()
+			if receipt == nil {
+				progress(fmt.Sprintf("%s has no score: its finalist, number %d, is %s; %s", status.Team, number, status.Stage, status.Held))
+				return nil
+			}
+			if checked++; checked%max(len(final.Tallies)/10, 1) == 0 {
+				progress(fmt.Sprintf("%d of %d scores are decrypted, and their receipts checked", checked, len(final.Tallies)))
+			}
+			return keep(receipt)
+		})
+	}
+	if err := checking.Wait(); err != nil {
+		return nil, err
+	}
+	return c.FinalBoard(ctx, challenge)
+}
+
+// waitUntilSealed returns a final once it has its cohort, or has no finalist left.
+func (c *Client) waitUntilSealed(ctx context.Context, challenge string, progress func(string)) (*Final, error) {
+	for last := ""; ; {
+		final, err := c.Final(ctx, challenge)
+		if err != nil {
+			return nil, err
+		}
+		closes := time.UnixMilli(final.Challenge.Spec.ClosesMs).UTC()
+		words, pause := "the final starts at the close, on "+closes.Format("2006-01-02 15:04:05 MST"), time.Until(closes)
+		switch {
+		case final.Challenge.Withdrawn:
+			return nil, wire.Refuse(wire.Reason_REASON_CLOSED, "the members have withdrawn %s, so it has no final", challenge)
+		case final.Sealed != nil:
+			return final, nil
+		case ledger.AwaitsShortlist(final.Challenge, final.Final):
+			words, pause = "the final waits for its organiser's shortlist", 5*time.Second
+		case final.Challenge.Closed:
+			words, err = c.FinalProgress(ctx, final)
+			pause = time.Duration(len(final.Panel.Seats)) * 20 * time.Millisecond // each is a read
+		}
+		if err != nil || words == "" {
+			return final, err
+		}
+		if words != last {
+			last = words
+			progress(words)
+		}
+		wait.For(ctx, min(max(pause, time.Second), time.Minute))
+	}
+}
+
+// FinalProgress says how far the hospitals have come with a final that has begun and is not sealed, or why it is held. It is "" if no finalist is left.
+func (c *Client) FinalProgress(ctx context.Context, final *Final) (string, error) {
+	for _, number := range final.Tallies {
+		status, err := c.TallyStatus(ctx, number)
+		if err != nil {
+			return "", err
+		}
+		if status.Err() != nil {
+			continue
+		}
+		if status.Held != "" {
+			return status.Held, nil
+		}
+		hospitals := make([]*wire.Hospital, len(final.Panel.Seats))
+		var reading errgroup.Group
+		reading.SetLimit(16)
+		for i, seat := range final.Panel.Seats {
+			reading.Go(func() (err error) {
+				hospitals[i], err = lookUp(ctx, c, &wire.Query{About: &wire.Query_Hospital{Hospital: seat.Hospital}},
+					func(v *ledger.View) (*wire.Hospital, error) { return v.Hospital(seat.Hospital) })
+				return err
+			})
+		}
+		err = reading.Wait()
+		return ledger.FinalProgress(final.Challenge.Spec, final.Final, final.Panel, hospitals), err
+	}
+	return "", nil
+}

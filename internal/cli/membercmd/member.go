@@ -167,7 +167,8 @@ func (a *app) readChallenge(path string) (*approval, error) {
 	for _, warning := range score.OutlookOf(p.Spec, 0, p.File.ClassShares(p.Spec)).Warnings {
 		a.Note("warning: %s", warning)
 	}
-	a.Note("%s", challenge.Caution(p.Spec, p.File.ExpectedRecords, p.File.Prevalence(p.Spec)))
+	prevalence, _ := p.File.Prevalence(p.Spec)
+	a.Note("%s", challenge.Caution(p.Spec, p.File.ExpectedRecords, prevalence))
 	motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: p.Spec}}
 	return &approval{motion: motion, sample: p.Sample, Name: p.Spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}, nil
 }

@@ -325,17 +325,6 @@ func (a *app) challengeShow() *cobra.Command {
 	return cmd
 }
 
-func (a *app) challengeTemplate() *cobra.Command {
-	return &cobra.Command{
-		Use:   "template",
-		Short: "Print a challenge file to start from",
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return a.Print(map[string]string{"template": challenge.Template}, func(w io.Writer) { io.WriteString(w, challenge.Template) })
-		},
-	}
-}
-
 func (a *app) challengeInvite() *cobra.Command {
 	cmd := &cobra.Command{Use: "invite NAME CARD...", Short: "Let teams submit to a challenge", Args: cobra.MinimumNArgs(2)}
 	a.Online(cmd, "organiser", func(ctx context.Context, c *cli.Connection, args []string) error {

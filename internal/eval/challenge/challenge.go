@@ -1,23 +1,16 @@
 // Package challenge reads and writes the one file in which an organiser describes a challenge.
 //
-// [Template] is a file to start from, and [Read] turns it into the spec that members admit.
+// [Plan.Template] gives a file to start from, and [Read] turns it into the spec that members admit. [NewForecast] says how well that will rank.
 // [Schema] says what a spec asks of a hospital's records.
 package challenge
 
 import (
-	_ "embed"
-
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-// Template is a challenge file with every setting explained.
-//
-//go:embed template.toml
-var Template string
 
 // Schema returns the columns that the challenge's records must have.
 func Schema(spec *wire.ChallengeSpec) records.Schema {

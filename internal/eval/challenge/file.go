@@ -76,6 +76,9 @@ type File struct {
 	Noise *Noise `toml:"noise" json:"noise"`
 	// ExpectedRecords, over all hospitals, decides how many bins suit the noise, and the steps and parts of a loss. By default it is [UsualRecords].
 	ExpectedRecords uint64 `toml:"expected_records,omitzero" json:"-"`
+	// ExpectedPrevalence stands in for the sample's, in the choice of bins and in forecasts. ExpectedHospitals is only for forecasts.
+	ExpectedPrevalence float64 `toml:"expected_prevalence,omitzero" json:"-"`
+	ExpectedHospitals  uint32  `toml:"expected_hospitals,omitzero" json:"-"`
 	// SameRecordsAs names the first challenge on these records, if this is a later one. Without it, hospitals refuse to enrol the same patients again.
 	// The gain was not measured. It is off because both must share one budget and one history of cohorts. Set it to study them for another target, if
 	// the first has exact counts or left a share of its budget. See journal/2027-01-04-same-records.md.
@@ -85,6 +88,10 @@ type File struct {
 	Closes        *Time  `toml:"closes" json:"closes"`
 	Final         *bool  `toml:"final" json:"final"` // by default, whether there is a close
 	FinalPatience string `toml:"final_patience,omitempty" json:"final_patience,omitempty"`
+	// SealedFinal is by default whether there is no Leaderboard, so that an earlier file gives the same terms. The template sets them to suit the
+	// records: on 7,105 patients they raise Kendall's tau from 0.37 to about 0.8. See journal/2027-01-10-terms-that-rank.md.
+	SealedFinal *bool `toml:"sealed_final" json:"sealed_final,omitempty"`
+	Leaderboard *bool `toml:"leaderboard" json:"leaderboard,omitempty"`
 	// FinalShortlist is the most teams that the organiser may name for the final. With 0, every team that has submitted is in it.
 	FinalShortlist uint32 `toml:"final_shortlist,omitzero" json:"final_shortlist,omitempty"`
 
@@ -99,6 +106,9 @@ type File struct {
 	MinSubgroupRecords uint32     `toml:"min_subgroup_records,omitzero" json:"min_subgroup_records,omitempty"`
 
 	MinHospitals uint32 `toml:"min_hospitals,omitzero" json:"min_hospitals"`
+	// MinCoverage is the least share of the records that a score covers. By default there is no floor, since a score waits while too many hospitals
+	// are away for it. Set it where a score must stand for most of them, in place of a greater MinHospitals.
+	MinCoverage float64 `toml:"min_coverage,omitzero" json:"min_coverage,omitempty"`
 	// Lanes can be set to zero.
 	Lanes *uint32 `toml:"lanes" json:"lanes"`
 	// PerRecord gives each record a lane, which binds a hospital to each result for an audit. It is off because a report then grows with the test set,
@@ -194,6 +204,14 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if int64(patienceMs) != form.PatienceMs(spec) { // the terms leave the default out, so that an earlier file gives the same ones
 		spec.PatienceMs = max(patienceMs, 1) // too short, where 0 would mean the default
 	}
+	if !(f.ExpectedPrevalence >= 0 && f.ExpectedPrevalence < 1) {
+		return nil, errors.New("expected_prevalence is a share between 0 and 1, such as 0.05")
+	}
+	percent := math.Round(100 * f.MinCoverage)
+	if percent < 0 || percent > 100 || percent/100 != f.MinCoverage {
+		return nil, errors.New("min_coverage is a share of the records from 0 to 1, with at most two decimals, such as 0.8")
+	}
+	spec.MinCoveragePercent = uint32(percent)
 	if err := f.setTimes(spec); err != nil {
 		return nil, err
 	}
@@ -212,7 +230,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		return nil, err
 	}
 	f.setLanes(spec)
-	spec.RankBy = ranking(spec.Targets, f.RankBy)
+	spec.RankBy = ranking(spec.Targets, f.rankBy(spec))
 	if err := f.setInference(spec); err != nil {
 		return nil, err
 	}
@@ -299,6 +317,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Subgroups:          groupingsOf(spec),
 		MinSubgroupRecords: spec.MinSubgroupRecords,
 		MinHospitals:       spec.MinHospitals,
+		MinCoverage:        float64(spec.MinCoveragePercent) / 100,
 		Lanes:              new(spec.Lanes),
 		PerRecord:          spec.PerRecord,
 		Silence:            (time.Duration(spec.SilenceMs) * time.Millisecond).String(),
@@ -315,6 +334,9 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 	}
 	if spec.PatienceMs != 0 {
 		f.Patience = (time.Duration(spec.PatienceMs) * time.Millisecond).String()
+	}
+	if spec.SealedFinal {
+		f.SealedFinal, f.Leaderboard = new(true), new(!spec.NoBoard)
 	}
 	f.putTargets(spec.Targets)
 	return f

@@ -49,7 +49,7 @@ func TestTemplateShowsTheDefaults(t *testing.T) {
 func TestASpecSurvivesItsFile(t *testing.T) {
 	for _, settings := range []string{
 		"",
-		"bins = 0\nlanes = 0",
+		"bins = 0\nlanes = 0\nmin_coverage = 0.57",
 		"per_record = true\ndefault_class = 'yes'\nshape = [1, 3, 1]\nsilence = '2500ms'\nrank_by = 'macro_f1'\nmin_hospitals = 7",
 	} {
 		spec, err := read(t, Template+settings)

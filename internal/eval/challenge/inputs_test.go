@@ -31,7 +31,7 @@ func TestBundlesAndMasksAreWrittenOutAsTheyWereRead(t *testing.T) {
 		if !slices.Equal(m.Labels, []uint32{0, 1, 4}) || !slices.Equal(m.Tolerances, []float64{2, 0}) || spec.Inference != 0 {
 			t.Errorf("got %v", spec)
 		}
-		forecast := lt.Must(NewForecast(spec, Population{2625, 32, 0.3}))
+		forecast := lt.Must(NewForecast(spec, Population{Records: 2625, Hospitals: 32, Prevalence: 0.3}))
 		if i := slices.IndexFunc(forecast.Errors, func(e ExpectedError) bool { return e.Metric == "dice" }); i < 0 || !(*forecast.Errors[i].Noise > 0) || forecast.Errors[i].Sampling == nil {
 			t.Errorf("the forecast is %+v", forecast.Errors)
 		}

@@ -34,32 +34,39 @@ var ruleNames = []string{wire.Loss_RULE_BRIER: "brier", wire.Loss_RULE_LOG_LOSS:
 const (
 	// Noise grows with the range of a log loss, so with noise it is clipped far sooner.
 	exactClip, noisyClip = 1e-15, 1e-3
-	// clipDeviations is the greatest error, in standard deviations of the sample's truths.
-	clipDeviations = 5
-	usualLossSteps = 10_000
+	// clipDeviations is the greatest error, in standard deviations of the sample's truths. Noise grows with it, so a sealed final, which is there to rank, has a lower one.
+	clipDeviations, sealedClipDeviations = 5, 2
+	usualLossSteps                       = 10_000
+	// Each class has a table, which takes budget from the sum and adds to a model's proof.
+	mostSummedClasses = 8
 	// A loss of classes takes more parts until noise gives its mean no more than this share of its range.
 	sharpEnough = 0.001
 )
 
 // askFor returns the target with what it takes to have the figure that ranks, if it can have that.
 func (t Target) askFor(rankBy string, sumsBrier bool) Target {
-	hasRisks := len(t.Classes) >= 2 && (t.Bins == nil || *t.Bins > 0)
-	if t.Loss == nil && hasRisks && (rankBy == "log_loss" || (rankBy == "brier" && sumsBrier && len(t.Classes) == 2)) {
+	if t.Loss == nil && t.hasRisks() && (rankBy == "log_loss" || (rankBy == "brier" && sumsBrier)) {
 		t.Loss = &Loss{Rule: rankBy}
 	}
 	t.Ordered = t.Ordered || (rankBy == "quadratic_kappa" && t.Classes != nil)
 	return t
 }
 
+// hasRisks reports whether the target can have bins of risk.
+func (t Target) hasRisks() bool { return len(t.Classes) >= 2 && (t.Bins == nil || *t.Bins > 0) }
+
 // needsRisks reports whether the target has bins of risk by default.
 func (t Target) needsRisks() bool {
 	return len(t.Classes) == 2 || (t.Classes != nil && t.Loss != nil && (t.Loss.Rule == "brier" || t.Loss.Rule == "log_loss"))
 }
 
-// sumsBrier reports whether a Brier score that ranks is better summed than taken from the histogram: if the file
+// sumsBrier reports whether a target's Brier score, if it ranks, is better summed than taken from the histogram: in a sealed final, or if the file
 // expects so few records that noise matters more than the rounding of a sum.
-func (f *File) sumsBrier(spec *wire.ChallengeSpec) bool {
-	if spec.Noise == nil || f.ExpectedRecords == 0 || form.CheckNoise(spec) != nil {
+func (f *File) sumsBrier(spec *wire.ChallengeSpec, t Target) bool {
+	if spec.Noise != nil && spec.SealedFinal {
+		return len(t.Classes) == 2 || (len(t.Classes) <= mostSummedClasses && len(f.Targets) <= 1 && len(f.Labels) <= 1)
+	}
+	if spec.Noise == nil || len(t.Classes) != 2 || f.ExpectedRecords == 0 || form.CheckNoise(spec) != nil {
 		return false
 	}
 	oneTable := &wire.ChallengeSpec{Noise: spec.Noise, Targets: []*wire.Target{target.Numbered(2, 0)}}
@@ -67,8 +74,8 @@ func (f *File) sumsBrier(spec *wire.ChallengeSpec) bool {
 }
 
 // setLoss takes a target that is otherwise complete. Its defaults for steps and parts are those of a large set with little noise: see [File.fitLossesToNoise].
-func (t Target) setLoss(made *wire.Target, sample string, noisy bool) error {
-	given := t.Loss
+func (t Target) setLoss(made *wire.Target, sample string, spec *wire.ChallengeSpec) error {
+	given, noisy := t.Loss, spec.Noise != nil
 	if given == nil && made.Clipped && made.ErrorScale != nil {
 		given = &Loss{Rule: "error"}
 	}
@@ -97,7 +104,7 @@ func (t Target) setLoss(made *wire.Target, sample string, noisy bool) error {
 		}
 	case rule == wire.Loss_RULE_ERROR && l.Clip == 0 && made.ErrorScale != nil:
 		values, _ := t.valuesIn(sample)
-		l.Clip = clipFor(values, made.ErrorScale)
+		l.Clip = clipFor(values, made.ErrorScale, map[bool]float64{false: clipDeviations, true: sealedClipDeviations}[noisy && spec.SealedFinal])
 	}
 	made.Loss = l
 	if target.HasLossOverClasses(made) && !noisy { // no sum limits its steps
@@ -107,7 +114,7 @@ func (t Target) setLoss(made *wire.Target, sample string, noisy bool) error {
 }
 
 // clipFor returns the greatest error that suits a sample's truths, to two digits. Without enough of them, it is the scale's span.
-func clipFor(values []float64, s *wire.Scale) float64 {
+func clipFor(values []float64, s *wire.Scale, deviations float64) float64 {
 	var mean, variance float64
 	for _, value := range values {
 		mean += value / float64(len(values))
@@ -119,7 +126,7 @@ func clipFor(values []float64, s *wire.Scale) float64 {
 	if len(values) < fewestEvents || !(variance > 0) {
 		return span
 	}
-	clip, _ := strconv.ParseFloat(strconv.FormatFloat(clipDeviations*math.Sqrt(variance), 'g', 2, 64), 64)
+	clip, _ := strconv.ParseFloat(strconv.FormatFloat(deviations*math.Sqrt(variance), 'g', 2, 64), 64)
 	return min(max(clip, scale.Value(s, 1)), span)
 }
 
@@ -132,13 +139,16 @@ func (f *File) fitLossesToNoise(spec *wire.ChallengeSpec, given []Target) {
 			if t.Loss != nil && stated.Steps == 0 { // one hospital may then have half of the records
 				t.Loss.Steps = uint32(min(max(2*tally.MaxBound/records/loss.MinSteps, 1)*loss.MinSteps, usualLossSteps))
 			}
-			// A number's R² and its baseline need the table as much as the sums.
-			if t.Loss != nil && stated.Parts == 0 && t.Loss.Rule != wire.Loss_RULE_ERROR {
+			// A number's R² and its baseline need the table as much as the sums, but a sealed final ranks without them.
+			if t.Loss != nil && stated.Parts == 0 && (t.Loss.Rule != wire.Loss_RULE_ERROR || spec.NoBoard) {
 				t.Loss.Parts = parts
 			}
 			if t.Mask != nil && stated.Parts == 0 {
 				t.Loss.Parts = f.partsOfMask(spec, parts)
 			}
+		}
+		if spec.SealedFinal { // close models differ by less than any noise that would be sharp enough
+			continue
 		}
 		if sigma := form.SizeNoise(spec, hospitals).Width.Sigma(hospitals); sigma/math.Sqrt(float64(2*parts)) <= sharpEnough*float64(records) {
 			return
@@ -152,7 +162,7 @@ func (f *File) partsOfMask(spec *wire.ChallengeSpec, usual uint32) uint32 {
 	switch {
 	case len(others) == 0 && len(spec.Groupings) == 0:
 		return loss.MaxParts
-	case target.CheckRanking(ranking(spec.Targets, f.RankBy), target.Tables(others)) == nil:
+	case target.CheckRanking(ranking(spec.Targets, f.rankBy(spec)), target.Tables(others)) == nil:
 		return 1
 	}
 	return usual

@@ -141,7 +141,7 @@ func TestWhatRanksIsAskedForAndWrittenBack(t *testing.T) {
 			if again, err := Read(writeIn(t, t.TempDir(), "c.toml", string(FileOf(spec).Encode()))); !proto.Equal(again, spec) {
 				t.Errorf("%v came back as %v: %v", spec, again, err)
 			}
-			if spec.Noise != nil && lt.Must(NewForecast(spec, Population{400_000, 20, 0.3})).TooNoisy {
+			if spec.Noise != nil && lt.Must(NewForecast(spec, Population{Records: 400_000, Hospitals: 20, Prevalence: 0.3})).TooNoisy {
 				t.Errorf("%s: its forecast is too noisy", lines)
 			}
 		}
@@ -191,20 +191,5 @@ func TestEverySumThatCanBeEnrolledCanBeDecrypted(t *testing.T) {
 	}
 	if _, err := fileWith(t, twoClasses+"loss = { rule = 'brier', steps = 100000 }\nnoise = { epsilon = 0.12, teams = 300 }").Spec(); err == nil || !strings.Contains(err.Error(), "too wide") {
 		t.Errorf("noise that no report could prove: %v", err)
-	}
-}
-
-func TestTheTermsProposedForASmallSetRankIt(t *testing.T) {
-	f, small := fileWith(t, twoClasses+"noise = { epsilon = 8, teams = 100 }"), Population{7105, 20, 0.47}
-	p := f.Propose(small)
-	if p == nil || p.RankBy != "brier" || !lt.Must(NewForecast(lt.Must(f.Spec()), small)).TooNoisy {
-		t.Fatalf("got %+v", p)
-	}
-	spec := lt.Must(fileWith(t, twoClasses+strings.Join(p.Lines, "\n")).Spec())
-	if after := lt.Must(NewForecast(spec, small)); after.TooNoisy || *after.Errors[0].Noise != p.Noise || spec.Noise.ScoresPerTeam != 10 || spec.Noise.Budget != lt.Must(f.Spec()).Noise.Budget {
-		t.Errorf("%q gives %+v", p.Lines, after)
-	}
-	if p := f.Propose(Population{300, 20, 0.47}); p != nil {
-		t.Errorf("for 300 records it proposes %+v", p)
 	}
 }

@@ -31,7 +31,7 @@ const (
 var errNoChoice = errors.New(`say whether scores have noise, since that is a trade-off which nobody can make for you:
   noise = { epsilon = 8, teams = 300, scores_per_team = 600 }
     protects each patient, however many teams collude. Scores are less sharp: the more of them and the fewer
-    records, the more so. "tallyboard challenge check" shows the error to expect.
+    records, the more so. "tallyboard challenge check" shows how well they will rank, and terms that suit your records.
   noise = "off"
     publishes exact counts. A team can then read patients' outcomes, and whole records, with crafted models.
     Use it for public or synthetic records. A hospital joins only if it sets allow_exact_counts`)
@@ -47,6 +47,9 @@ type Noise struct {
 	Delta         float64 `json:"delta,omitempty"`
 	Teams         uint32  `json:"teams"`
 	ScoresPerTeam uint32  `json:"scores_per_team,omitempty"`
+	// FundPerTeam pays for so many second scores for each team, where that is over 5% of its scores. Without it, a board of few scores cannot rank
+	// every team again after a hospital leaves. A file that leaves it out has none, as earlier files had. The template sets it where it matters.
+	FundPerTeam uint32 `json:"fund_per_team,omitempty"`
 	// Withdrawals is how many patients each hospital may leave out of later scores. Without it, a patient's withdrawal takes the whole hospital out. The template
 	// sets it. A file that leaves it out allows none, since a hospital could spend them on a rival's best results. See journal/2027-01-08-a-patient-withdraws.md.
 	Withdrawals uint32 `json:"withdrawals,omitempty"`
@@ -89,14 +92,17 @@ func (n *Noise) UnmarshalJSON(data []byte) error {
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode((*noiseTable)(n)); err != nil {
-		return fmt.Errorf("noise takes the numbers epsilon, delta, and leaves or takes, and the whole numbers teams, scores_per_team and withdrawals: %w", err)
+		return fmt.Errorf("noise takes the numbers epsilon, delta, and leaves or takes, and the whole numbers teams, scores_per_team, fund_per_team and withdrawals: %w", err)
 	}
 	var given map[string]any
 	_ = json.Unmarshal(data, &given) // it has just been decoded
 	for name, value := range given {
 		name = strings.ToLower(name)
-		if value == 0.0 && (name == "delta" || name == "scores_per_team") {
-			return fmt.Errorf("noise cannot have %s = 0; give more, or leave it out for the default", name)
+		if value == 0.0 && name == "delta" {
+			return errors.New("noise cannot have delta = 0; give more, or leave it out for the default")
+		}
+		if value == 0.0 && name == "scores_per_team" {
+			return errors.New("noise cannot have scores_per_team = 0; for no scores before the final, leave it out and set leaderboard = false")
 		}
 	}
 	return nil
@@ -114,6 +120,9 @@ func (n Noise) MarshalTOML() ([]byte, error) {
 	text = fmt.Appendf(text, ", teams = %d", n.Teams)
 	if n.ScoresPerTeam != 0 {
 		text = fmt.Appendf(text, ", scores_per_team = %d", n.ScoresPerTeam)
+	}
+	if n.FundPerTeam != 0 {
+		text = fmt.Appendf(text, ", fund_per_team = %d", n.FundPerTeam)
 	}
 	if n.Withdrawals != 0 {
 		text = fmt.Appendf(text, ", withdrawals = %d", n.Withdrawals)
@@ -148,6 +157,8 @@ func (f *File) setNoise(spec *wire.ChallengeSpec) error {
 		return nil
 	case n.Teams == 0:
 		return errors.New("noise needs teams, the most that will be invited, since they all share one privacy budget")
+	case spec.NoBoard && (n.ScoresPerTeam != 0 || n.FundPerTeam != 0 || n.Uniform):
+		return errors.New("with leaderboard = false nothing is scored before the final, so leave scores_per_team, fund_per_team and uniform out of the noise")
 	case n.Epsilon < 0.01 || n.Epsilon != privacy.RoundEpsilon(n.Epsilon):
 		return errors.New("noise needs an epsilon of at least 0.01, with at most two decimals; 8 is usual, and less protects more")
 	}
@@ -159,8 +170,11 @@ func (f *File) setNoise(spec *wire.ChallengeSpec) error {
 	if budget > 1000*budgetStep {
 		budget -= budget % budgetStep
 	}
-	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec)), Withdrawals: n.Withdrawals}
-	spec.Noise.Study = form.MayBeStudy(spec.Noise) && !n.Uniform
+	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, FundPerTeam: n.FundPerTeam, Withdrawals: n.Withdrawals}
+	if !spec.NoBoard {
+		spec.Noise.ScoresPerTeam = cmp.Or(n.ScoresPerTeam, usualScores(spec))
+		spec.Noise.Study = form.MayBeStudy(spec.Noise) && !n.Uniform
+	}
 	spec.Noise.LeftPerMille, err = n.leftPerMille(f.SameRecordsAs)
 	return err
 }
@@ -196,8 +210,8 @@ func noiseOf(spec *wire.ChallengeSpec) *Noise {
 	if n == nil {
 		return NoNoise()
 	}
-	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam, Withdrawals: n.Withdrawals}
-	noise.Uniform = form.MayBeStudy(n) && !n.Study
+	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam, FundPerTeam: n.FundPerTeam, Withdrawals: n.Withdrawals}
+	noise.Uniform = form.MayBeStudy(n) && !n.Study && !spec.NoBoard
 	if spec.SameRecordsAs == "" {
 		noise.Leaves = float64(n.LeftPerMille) / 1000
 	} else {

@@ -47,7 +47,7 @@ func TestAFileMustChooseItsNoise(t *testing.T) {
 // Members approve a spec by its bytes, and teams read its file back from the ledger.
 func TestNoiseSurvivesItsFile(t *testing.T) {
 	settings := []string{`noise = "off"`, "noise = { epsilon = 32, teams = 1, delta = 0.01 }",
-		"noise = { epsilon = 8, teams = 3, leaves = 0.333 }", "noise = { epsilon = 8, teams = 3, takes = 0.07 }\nsame_records_as = 'first'"}
+		"noise = { epsilon = 8, teams = 3, leaves = 0.333, fund_per_team = 3 }", "noise = { epsilon = 8, teams = 3, takes = 0.07 }\nsame_records_as = 'first'"}
 	for hundredths := 5; hundredths <= 3200; hundredths += 45 {
 		settings = append(settings, fmt.Sprintf("noise = { epsilon = %g, teams = 2, scores_per_team = 7 }", float64(hundredths)/100))
 	}
@@ -96,34 +96,10 @@ func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
 	if f.TooNoisy || auroc < 0.0016*widened || auroc > 0.0019*widened || accuracy < 0.00087*widened || accuracy > 0.00097*widened {
 		t.Errorf("the forecast is %.5f in AUROC and %.5f in accuracy", auroc, accuracy)
 	}
-	if len(f.Remedies) != 6 {
-		t.Errorf("%d changes would lower it, want all 6 that apply", len(f.Remedies))
-	}
-	for _, r := range f.Remedies {
-		if *r.Noise >= auroc {
-			t.Errorf("%s gives %.5f, from %.5f", r.Change, *r.Noise, auroc)
-		}
-	}
 	for _, records := range []uint64{1, 5000, 100_000} {
 		f, err := NewForecast(spec, Population{Records: records, Hospitals: 40, Prevalence: 0.2})
 		if _, unfit := json.Marshal(f); err != nil || unfit != nil || !f.TooNoisy {
 			t.Errorf("%d records: %+v, %v, %v", records, f, err, unfit)
-		}
-	}
-}
-
-func TestAChangeThatLowersNothingIsNoRemedy(t *testing.T) {
-	spec, err := read(t, withNoise("noise = { epsilon = 8, teams = 4, scores_per_team = 10 }"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	f, err := NewForecast(spec, Population{Records: 6000, Hospitals: 20, Prevalence: 0.3})
-	if err != nil || len(f.Remedies) == 0 {
-		t.Fatalf("got %+v, %v", f, err)
-	}
-	for _, r := range f.Remedies {
-		if *r.Noise >= *f.Errors[0].Noise {
-			t.Errorf("%s gives %.5f, from %.5f", r.Change, *r.Noise, *f.Errors[0].Noise)
 		}
 	}
 }

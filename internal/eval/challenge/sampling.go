@@ -105,9 +105,13 @@ func (f *File) ClassShares(spec *wire.ChallengeSpec) []float64 {
 // assumedPrevalence stands in where neither the organiser nor the sample says.
 const assumedPrevalence = 0.1
 
-// Prevalence returns the share of the sample that is positive, or of the rarest class, or that had the event. With several targets it is
-// the geometric mean, since noise weighs most on the rarest. A target is left out if it is a number, or if the sample lacks one of its classes.
-func (f *File) Prevalence(spec *wire.ChallengeSpec) float64 {
+// Prevalence returns the one that the file expects, or the share of the sample that is positive, or of the rarest class, or that had the event. With
+// several targets it is the geometric mean, since noise weighs most on the rarest. A target is left out if it is a number, or if the sample lacks
+// one of its classes. If that leaves none, and a target needs a prevalence, it is assumed.
+func (f *File) Prevalence(spec *wire.ChallengeSpec) (_ float64, isAssumed bool) {
+	if f.ExpectedPrevalence != 0 {
+		return f.ExpectedPrevalence, false
+	}
 	labels := f.sampleLabels(spec)
 	product, known := 1.0, 0.0
 	for place, t := range spec.Targets {
@@ -125,9 +129,14 @@ func (f *File) Prevalence(spec *wire.ChallengeSpec) float64 {
 		product, known = product*size/float64(len(labels)/len(spec.Targets)), known+1
 	}
 	if known == 0 {
-		return min(assumedPrevalence, 1/float64(max(len(spec.Targets[0].Classes), 1)))
+		return min(assumedPrevalence, 1/float64(max(len(spec.Targets[0].Classes), 1))), HasPrevalence(spec)
 	}
-	return math.Pow(product, 1/known)
+	return math.Pow(product, 1/known), false
+}
+
+// HasPrevalence reports whether any target has classes or an event.
+func HasPrevalence(spec *wire.ChallengeSpec) bool {
+	return slices.ContainsFunc(spec.Targets, func(t *wire.Target) bool { return len(t.Classes) > 0 || t.Event != "" })
 }
 
 // sampleLabels is nil if there is no labelled sample. A bad one is reported when it is hashed.

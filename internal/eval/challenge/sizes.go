@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -51,14 +52,33 @@ func binsFor(rarer, sigma float64) uint32 {
 	return counts.NoisyBins
 }
 
+// binsForTimes is binsFor for so many events, where the challenge has a sealed final. A time's table has some sixteen rows, each with its own noise.
+// journal/2027-01-10-terms-that-rank.md has the measurements.
+func binsForTimes(events, sigma float64) uint32 {
+	if events < 800*sigma {
+		return 4
+	}
+	return binsFor(events/16, sigma)
+}
+
+// widthIn returns the noise of a score over so many hospitals, on the leaderboard or in the final.
+func widthIn(spec *wire.ChallengeSpec, final bool, hospitals int) privacy.Width {
+	if final {
+		return form.SizeFinalNoise(spec, hospitals, ledger.MostFinalists(spec)).Width
+	}
+	return form.SizeNoise(spec, hospitals).Width
+}
+
 // fitBinsToNoise lowers the bins of each class and time for which the file gives none, in the leaderboard and in the final.
 func (f *File) fitBinsToNoise(spec *wire.ChallengeSpec, given []Target) {
 	hospitals := max(UsualHospitals, int(spec.MinHospitals))
-	sigma := form.SizeNoise(spec, hospitals).Width.Sigma(hospitals)
-	finalSigma := form.SizeFinalNoise(spec, hospitals, ledger.MostFinalists(spec)).Width.Sigma(hospitals)
+	sigma, finalSigma := widthIn(spec, spec.NoBoard, hospitals).Sigma(hospitals), widthIn(spec, true, hospitals).Sigma(hospitals)
 	labels := f.sampleLabels(spec)
 	for i, t := range spec.Targets {
 		if given[i].Bins != nil || t.Bins == 0 || target.TypeOf(t) == target.Numeric {
+			continue
+		}
+		if spec.SealedFinal && t.Loss != nil && ranking(spec.Targets, f.rankBy(spec)) == ruleNames[t.Loss.Rule] { // a sum's noise does not grow with the bins, and few would blur it
 			continue
 		}
 		sizes := classSizes(spec, i, labels)
@@ -66,7 +86,11 @@ func (f *File) fitBinsToNoise(spec *wire.ChallengeSpec, given []Target) {
 		if target.TypeOf(t) == target.TimeToEvent {
 			share = sizes[1] / max(sizes[0]+sizes[1], 1)
 		}
-		rarer, most := cmp.Or(share, assumedPrevalence)*float64(cmp.Or(f.ExpectedRecords, UsualRecords)), t.Bins
+		rarer, most := cmp.Or(min(f.ExpectedPrevalence, 1-f.ExpectedPrevalence), share, assumedPrevalence)*float64(cmp.Or(f.ExpectedRecords, UsualRecords)), t.Bins
+		binsFor := binsFor
+		if spec.SealedFinal && target.TypeOf(t) == target.TimeToEvent {
+			binsFor = binsForTimes
+		}
 		t.Bins = min(binsFor(rarer, sigma), most)
 		if final := min(binsFor(rarer, finalSigma), most); final != t.Bins && form.HasFinal(spec) && !spec.PerRecord {
 			t.FinalBins = cmp.Or(t.FinalBins, final)

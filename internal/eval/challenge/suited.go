@@ -1,48 +1,120 @@
 package challenge
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"sort"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Proposal is some lines for a challenge's file, with which its board would rank models on the records that are expected.
+const (
+	// With under fewestScores for each team, a leaderboard teaches them too little to be worth the final's patients.
+	fewestScores = 5
+	// usualFund lets a board rank every team again three times, as hospitals leave or join. From fundedScores on, the usual 5% does that.
+	usualFund, fundedScores = 3, 60
+)
+
+// Proposal is some lines for a challenge's file, in place of any with the same keys, and the forecast with them.
 type Proposal struct {
-	Lines  []string `json:"lines"`
-	RankBy string   `json:"rank_by"`
-	// Noise is the error that the ranking figure would then have.
-	Noise float64 `json:"noise"`
+	Lines    []string  `json:"lines"`
+	RankBy   string    `json:"rank_by"`
+	Forecast *Forecast `json:"forecast"`
+
+	spec *wire.ChallengeSpec
 }
 
-// Propose returns the terms that keep the most scores for each team without being too noisy, or nil if there are none.
-// The file must be one with noise that gives a spec. Its epsilon and its teams stay as they are.
+// Propose returns the terms that suit so many records: a leaderboard with the most scores that rank well, or else a sealed final alone.
+// Its forecast is too noisy if even that is. The file must be one with noise that gives a spec, and its epsilon and its teams stay as they are.
+// It returns nil if no terms can be changed so.
 func (f File) Propose(p Population) *Proposal {
-	f.ExpectedRecords = p.Records
 	spec, err := f.Spec()
 	if err != nil {
 		return nil
 	}
-	rankings := []string{spec.RankBy}
-	if spec.Targets[0].Loss == nil && target.Tables(spec.Targets)[0].Kind == target.Risk {
-		rankings = append(rankings, "brier")
+	// A spread that is given is in the unit of one figure, and says nothing of another.
+	rankings := slices.Compact([]string{cmp.Or(f.RankBy, spec.RankBy), "brier"})
+	if p.Spread != 0 || spec.Targets[0].Loss != nil || len(spec.Targets[0].Classes) == 0 {
+		rankings = rankings[:1]
 	}
-	f.Noise = new(*f.Noise)
-	for i, scores := range []uint32{spec.Noise.ScoresPerTeam, 200, 100, 50, 20, 10, 5, 2, 1} {
-		if i > 0 && scores >= spec.Noise.ScoresPerTeam {
-			continue
-		}
-		for _, f.RankBy = range rankings {
-			f.Noise.ScoresPerTeam = scores
-			changed, err := f.Spec()
-			if err != nil {
-				continue
-			}
-			if forecast, err := NewForecast(changed, p); err == nil && !forecast.TooNoisy {
-				noise, _ := noiseOf(changed).MarshalTOML()
-				lines := []string{fmt.Sprint("expected_records = ", p.Records), fmt.Sprintf("rank_by = %q", f.RankBy), fmt.Sprintf("noise = %s", noise)}
-				return &Proposal{lines, f.RankBy, *forecast.Errors[0].Noise}
-			}
+	if board := f.proposeBoard(p, rankings, spec.Noise.ScoresPerTeam); board != nil {
+		return board
+	}
+	if f.SameRecordsAs != "" && !spec.NoBoard { // it must be of the same kind as the first on those records
+		return nil
+	}
+	if f.RankBy == "" && p.Spread == 0 {
+		return f.proposal(p, "", 0)
+	}
+	var best *Proposal
+	for _, rankBy := range rankings {
+		if other := f.proposal(p, rankBy, 0); best == nil || (other != nil && best.Forecast.TooNoisy && other.Forecast.Final.Tau > best.Forecast.Final.Tau) {
+			best = other
 		}
 	}
-	return nil
+	return best
+}
+
+// proposeBoard returns the leaderboard with the most scores, up to so many, that ranks well by one of these figures, or nil if there is none.
+func (f File) proposeBoard(p Population, rankings []string, most uint32) (best *Proposal) {
+	least := uint32(fewestScores)
+	if f.Noise.Teams == 1 { // it validates a model, and ranks nobody
+		least = 1
+	}
+	for _, rankBy := range rankings {
+		sort.Search(int(most)-int(least)+1, func(fewer int) bool {
+			tried := f.proposal(p, rankBy, most-uint32(fewer))
+			if tried == nil || tried.Forecast.TooNoisy || (tried.Forecast.Board.Tau < goodTau && f.Noise.Teams > 1) {
+				return false
+			}
+			best = tried
+			return true
+		})
+		if best != nil {
+			least = best.spec.Noise.ScoresPerTeam + 1
+		}
+	}
+	return best
+}
+
+// proposal gives each team so many scores, or with 0 no leaderboard. It is nil if such terms are refused.
+func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
+	noise := *f.Noise
+	noise.ScoresPerTeam, noise.FundPerTeam, noise.Uniform = scores, 0, false
+	if scores < fundedScores && scores*noise.Teams >= privacy.FewestScores {
+		noise.FundPerTeam = min(usualFund, scores)
+	}
+	f.Noise, f.RankBy, f.ExpectedRecords = &noise, rankBy, p.Records
+	written, _ := noise.MarshalTOML()
+	lines := []string{fmt.Sprint("expected_records = ", p.Records), fmt.Sprintf("noise = %s", written)}
+	if scores == 0 {
+		lines = append(lines, f.dropBoard()...)
+	} else if f.HasFinal() {
+		f.SealedFinal, lines = new(true), append(lines, "sealed_final = true")
+	}
+	spec, err := f.Spec()
+	if err != nil {
+		return nil
+	}
+	forecast, err := NewForecast(spec, p)
+	if err != nil {
+		return nil
+	}
+	return &Proposal{append(lines, fmt.Sprintf("rank_by = %q", spec.RankBy)), spec.RankBy, forecast, spec}
+}
+
+// dropBoard leaves a file only a sealed final, and returns the lines that do so.
+func (f *File) dropBoard() []string {
+	lines := []string{"leaderboard = false"}
+	if f.Closes == nil {
+		lines = append(lines, "# closes = YYYY-MM-DDTHH:MM:SSZ    # say when the final starts")
+		f.Closes = timeOf(f.Opens.ms() + 1) // any time gives the same forecast
+	}
+	if f.Final != nil || f.SealedFinal != nil || f.FinalShortlist != 0 || f.FinalBins != 0 {
+		lines = append(lines, "# and leave out final, sealed_final, final_shortlist and final_bins")
+	}
+	f.Leaderboard, f.Final, f.SealedFinal, f.FinalShortlist, f.FinalBins = new(false), nil, nil, 0, 0
+	return lines
 }

@@ -90,10 +90,10 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	for _, sizes := range sizesToTry[spec.Noise != nil] {
 		spec.Targets = nil
 		for _, t := range targets {
-			t = t.askFor(f.RankBy, f.sumsBrier(spec))
+			t = t.askFor(f.rankBy(spec), f.sumsBrier(spec, t))
 			made, err := t.spec(f.Sample, spec.Noise != nil, len(targets) == 1, sizes)
 			if err == nil {
-				err = t.setLoss(made, f.Sample, spec.Noise != nil)
+				err = t.setLoss(made, f.Sample, spec)
 			}
 			if err != nil {
 				return fmt.Errorf("the target %q: %w", t.Label, err)
@@ -113,6 +113,19 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 		f.fitBinsToNoise(spec, targets)
 	}
 	return err
+}
+
+// rankBy returns the figure that the file ranks by, or nothing if that is left to [defaultRanking]. A sealed final with noise ranks
+// risks by their Brier score, whose one sum takes far less noise than the tables from which AUROC comes.
+func (f *File) rankBy(spec *wire.ChallengeSpec) string {
+	targets, err := f.targets()
+	if err != nil || f.RankBy != "" || !spec.SealedFinal || spec.Noise == nil || len(targets) == 0 {
+		return f.RankBy
+	}
+	if first := targets[0]; first.Loss == nil && first.hasRisks() && f.sumsBrier(spec, first) {
+		return "brier"
+	}
+	return ""
 }
 
 // ranking returns the name under which a challenge with these targets has the figure that its file ranks by, which may be empty.

@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -56,6 +57,16 @@ func (f *File) HasFinal() bool {
 
 func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {
 	spec.OpensMs, spec.ClosesMs, spec.FinalShortlist = f.Opens.ms(), f.Closes.ms(), f.FinalShortlist
+	spec.NoBoard = !*cmp.Or(f.Leaderboard, new(true))
+	spec.SealedFinal = *cmp.Or(f.SealedFinal, &spec.NoBoard)
+	switch {
+	case spec.NoBoard && !spec.SealedFinal:
+		return errors.New("with leaderboard = false, only a sealed final can score the models; leave out sealed_final = false")
+	case spec.SealedFinal && f.Closes == nil:
+		return errors.New("a sealed final starts at the close, so say when that is, as in closes = 2030-06-01T17:00:00Z")
+	case spec.SealedFinal && !f.HasFinal():
+		return errors.New("a sealed final is a final; leave out final = false")
+	}
 	if f.HasFinal() {
 		spec.FinalPatienceMs, err = milliseconds("final_patience", f.FinalPatience, max(defaultFinalPatience, time.Duration(spec.StallMs)*time.Millisecond))
 		spec.FinalPatienceMs = max(spec.FinalPatienceMs, 1) // too short, where 0 would mean no final

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -18,6 +19,26 @@ import (
 // between the classes' mean scores. Of more than two classes, it is right on typicalRecall of each. For a time or a number,
 // its ranks have typicalCorrelation with the truth's.
 const typicalSeparation, typicalRecall, typicalCorrelation = 1.19, 0.8, 0.65
+
+// A typicalScore is that of such a model in one phase: with no noise, with the noise that honest hospitals add, and with the wider one that readers allow for.
+type typicalScore struct {
+	width                  privacy.Width
+	exact, honest, allowed metrics.Tables
+}
+
+func typicalIn(spec *wire.ChallengeSpec, final bool, p Population) (*typicalScore, error) {
+	width, spec := widthIn(spec, final, p.Hospitals), form.InPhase(spec, final)
+	counts, err := typicalCounts(spec, p)
+	if err != nil {
+		return nil, err
+	}
+	return &typicalScore{
+		width:   width,
+		exact:   scoredWith(spec, counts, 0, 0, metrics.Method{IgnoresGrid: true, IgnoresUnseen: true, IsLinear: true, IgnoresCaps: true}), // its intervals are of the sample alone
+		honest:  scoredWith(spec, counts, width, p.Hospitals, metrics.Method{TrustsNoise: true}),
+		allowed: scoredWith(spec, counts, width, p.Hospitals, metrics.Method{}),
+	}, nil
+}
 
 // typicalCounts returns the true counts of a typical model in each table, as signed counts that have no noise yet.
 func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts, _ error) {
@@ -34,7 +55,7 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 		case target.Region:
 			c.Signed.Histogram = [][]int64{{int64(p.Records)}}
 		default:
-			c.Signed.Histogram, c.Bins, err = typicalValues(t, p)
+			c.Signed.Histogram, c.Bins, err = typicalValues(t, p, spec.Sample != nil)
 		}
 		if err != nil {
 			return nil, err
@@ -45,13 +66,11 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 }
 
 // scoredWith scores typical counts as if so many hospitals had added noise of this width, or with 0 none.
-func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privacy.Width, hospitals int) metrics.Tables {
+func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privacy.Width, hospitals int, method metrics.Method) metrics.Tables {
 	typical = slices.Clone(typical)
 	for i, c := range typical {
-		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals), AllowedSigma: c.Method.AllowedSigma(width, hospitals)}
-		if width == 0 { // its intervals are then of the sample alone
-			typical[i].Method = metrics.Method{IgnoresGrid: true, IgnoresUnseen: true, IsLinear: true, IgnoresCaps: true}
-		}
+		c.Method, typical[i].Method = method, method
+		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals), AllowedSigma: method.AllowedSigma(width, hospitals)}
 		if losses := loss.Of(c.Target); losses != nil && (width > 0 || c.Kind == target.Region || target.HasLossOverClasses(c.Target)) && !c.AgainstRest {
 			ofSums := width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts))
 			typical[i].Signed.Sums = c.ExpectedSums(ofSums, hospitals)
@@ -115,9 +134,9 @@ func typicalRisks(t target.Table, prevalence float64, records uint64) (histogram
 func normalBelow(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }
 
 // typicalValues draws the same records each time, and scales their counts up or down.
-func typicalValues(t target.Table, p Population) (histogram [][]int64, _ *binning.Bins, _ error) {
+func typicalValues(t target.Table, p Population, hasSample bool) (histogram [][]int64, _ *binning.Bins, _ error) {
 	const drawn = 20_000
-	rowAt, random := typicalRows(t, p.Prevalence), rand.New(rand.NewPCG(1, 1))
+	rowAt, random := typicalRows(t, p.Prevalence, hasSample), rand.New(rand.NewPCG(1, 1))
 	rows, predictions := make([]int, drawn), make([]float32, drawn)
 	for i := range rows {
 		known := typicalCorrelation * random.NormFloat64()
@@ -141,11 +160,14 @@ func typicalValues(t target.Table, p Population) (histogram [][]int64, _ *binnin
 }
 
 // typicalRows returns the row at each rank from 0 to 1, by undoing the rule by which a grid is chosen. Each interval of time has
-// an equal share of the events, and the others are followed to the end. A number's grid is as dense as the cube root of its records.
-func typicalRows(t target.Table, prevalence float64) func(rank float64) int {
+// an equal share of the events, and the others are followed to the end. A number's grid is as dense as the cube root of its sample's
+// records, and with no sample each row has as many.
+func typicalRows(t target.Table, prevalence float64, hasSample bool) func(rank float64) int {
 	upTo, sum := make([]float64, t.Rows), 0.0
 	for row := range upTo {
 		switch {
+		case t.Kind == target.Number && !hasSample:
+			sum++
 		case t.Kind == target.Number:
 			below, above := max(row-1, 0), min(row+1, t.Rows-1)
 			width := float64(t.Grid[above]-t.Grid[below]) / float64(above-below)

@@ -174,9 +174,10 @@ test-today: package
 test-estimators: package
 	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q python -m sweep
 
-# A challenge on real data, from enrolment to the final ranking, with every count checked. It takes over a minute.
+# Two challenges on real data, from enrolment to the final ranking: one with every count checked, and a sealed final with noise. It takes two minutes.
 example: package
 	$(WITH_PACKAGE) $(RUN_EXAMPLE) examples/support/run.py
+	$(WITH_PACKAGE) $(RUN_EXAMPLE) examples/support/sealed.py
 
 # A challenge on survival, with each C-index and curve held against scikit-survival's.
 example-survival: package

@@ -8,9 +8,10 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -147,12 +148,16 @@ def run(deal: data.Deal, models: list[dict[str, Any]], closes: datetime) -> bool
     return True
 
 
-def main(seconds: float = 60) -> None:
-    deal = data.deal()
-    models = train(deal.public)
-    while not run(deal, models, datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=seconds)):
+def in_time(attempt: Callable[[datetime], bool], seconds: float) -> None:
+    """Gives an attempt a close so many seconds from now, and a later one if that came too soon."""
+    while not attempt(datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=seconds)):
         seconds *= 3
         print(f"\nOn this machine the close came too soon for the teams. Starting again, with {seconds:.0f} s.\n")
+
+
+def main(seconds: float = 60) -> None:
+    deal = data.deal()
+    in_time(partial(run, deal, train(deal.public)), seconds)
 
 
 if __name__ == "__main__":

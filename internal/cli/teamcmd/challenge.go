@@ -84,7 +84,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		if err != nil {
 			return nil, err
 		}
-		info.Budget = new(score.BudgetOf(info.spec, account.Spent))
+		info.Budget = new(score.BudgetOf(form.InPhase(info.spec, info.spec.NoBoard), account.Spent))
 	}
 	if c.Trust().Epoch() > 0 {
 		info.LeastThreshold, err = readLeast()

@@ -49,6 +49,7 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		return nil, orNotFound(err, missing)
 	}
 	spec, panel := admitted.Spec, form.TestPanel(name)
+	final = final || spec.NoBoard // the final's is then its only board
 	c := &summary{
 		ChallengeSpec: spec, Phase: ledger.PhaseOf(admitted), Opens: whenSet(spec.OpensMs), Closes: whenSet(spec.ClosesMs),
 		tables: target.Tables(spec.Targets), Teams: admitted.Teams, HasFinal: form.HasFinal(spec), Final: final,
@@ -58,7 +59,7 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		c.Amended = append(c.Amended, whenSet(at.TimeMs))
 	}
 	if final {
-		panel = form.FinalPanel(name)
+		panel = form.PanelOfFinal(spec)
 		if !c.HasFinal {
 			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
 		}
@@ -80,7 +81,7 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.Budget = new(score.BudgetOf(spec, account.Spent))
+		c.Budget = new(score.BudgetOf(form.InPhase(spec, final), account.Spent))
 	}
 	c.LeastThreshold, err = v.OutgrownThreshold(name)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -18,6 +19,7 @@ import (
 // leaderboard is one page of one cohort's scores. Two cohorts never share a table.
 type leaderboard struct {
 	*summary
+	Progress  string // of a final that has begun, until its seal
 	Cohort    *cohort
 	Others    []otherCohort
 	Columns   []metrics.Metric // besides the one that ranks
@@ -117,6 +119,12 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 			}
 			l.Entrants, l.Begun = c.Scores+pending, true
 		}
+		if l.Begun && final.Sealed == nil {
+			l.Progress, err = progressOf(v.view, c, final)
+			if err != nil {
+				return nil, err
+			}
+		}
 	}
 	asked := l.Param("cohort")
 	if b.hasReplaced(asked) {
@@ -150,6 +158,17 @@ func pendingOf(v *ledger.View, tallies []uint64) (pending uint64, _ error) {
 		}
 	}
 	return pending, err
+}
+
+func progressOf(v *ledger.View, c *summary, final *wire.Final) (_ string, err error) {
+	hospitals := make([]*wire.Hospital, len(c.panel.Seats))
+	for i, seat := range c.panel.Seats {
+		hospitals[i], err = v.Hospital(seat.Hospital)
+		if err != nil {
+			return "", err
+		}
+	}
+	return ledger.FinalProgress(c.ChallengeSpec, final, c.panel, hospitals), nil
 }
 
 // fill works out the figures of the scores on the page.

@@ -48,6 +48,7 @@ sample = _default.sample
 submit = _default.submit
 verify = _default.verify
 wait = _default.wait
+wait_final = _default.wait_final
 
 __all__ = [
     "BadModel",
@@ -89,4 +90,5 @@ __all__ = [
     "to_onnx",
     "verify",
     "wait",
+    "wait_final",
 ]

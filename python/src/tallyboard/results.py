@@ -160,6 +160,18 @@ class Submission:
         left: int | None = self.raw.get("scores_left")
         return left
 
+    @property
+    def counts(self) -> int | None:
+        """The number of the team's submission that went to the final as of then, or None if there is no final."""
+        number: int | None = self.raw.get("final", {}).get("counts")
+        return number
+
+    @property
+    def part_in_final(self) -> str | None:
+        """Whether this one counts there, and when that is scored, in words."""
+        words: str | None = self.raw.get("final", {}).get("words")
+        return words
+
     @classmethod
     def from_json(cls, raw: Json, model: bytes) -> Self:
         resets = datetime.fromisoformat(raw["quota_resets"])

@@ -12,8 +12,10 @@ import (
 type Format int
 
 const (
-	// Padded gives each value that is sent a pad of its own. It is the only format that is made.
+	// Padded gives each value that is sent a pad of its own. Every unsealed tally has it.
 	Padded Format = iota
+	// Halving is Padded as versions 2 and 3 had it, which halved its answer however large the sample was.
+	Halving
 	// Masked is version 1's, which stored reports still have. See version1.go.
 	Masked
 )
@@ -33,7 +35,9 @@ type steps interface {
 	open(v *Verifier, ofChunks, ofPages *group.Scalar) (*pedersen.Equation, error)
 }
 
-func (f Format) steps() steps { return [...]steps{Padded: padded{}, Masked: masked{}}[f] }
+func (f Format) steps() steps {
+	return [...]steps{Padded: padded{}, Halving: padded{}, Masked: masked{}}[f]
+}
 
 // NewTranscript returns the empty transcript of a proof.
 func (f Format) NewTranscript() tape.Transcript { return f.steps().newTranscript() }

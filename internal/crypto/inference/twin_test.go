@@ -16,13 +16,22 @@ func TestAVerifierFromTheSpecificationGivesEveryVectorsResult(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes some thirty seconds")
 	}
-	const path = "testdata/vectors-2.json.gz"
+	for _, format := range []string{"2", "4"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			checkTwin(t, format)
+		})
+	}
+}
+
+func checkTwin(t *testing.T, format string) {
+	path := "testdata/vectors-" + format + ".json.gz"
 	var set struct {
 		Proofs []struct{ Name, Result string }
 	}
 	var got []string
 	vectors.Read(t, path, &set)
-	sklearntest.Python(t, twin, &got, path)
+	sklearntest.Python(t, twin, &got, path, format)
 	if len(got) == 0 || len(got) != len(set.Proofs) {
 		t.Fatalf("%d results for %d proofs", len(got), len(set.Proofs))
 	}

@@ -98,7 +98,8 @@ func ofSubmission(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 		}
 		stepped, room = append(stepped, m), room-m.Integer.Size()
 	}
-	m, err := compiled(within.compile, inference.Padded, spec, layout, stepped...)
+	// Its cost and room are as they were in version 2. A whole answer adds at most 16 kB, for which the room has slack.
+	m, err := compiled(within.compile, inference.Halving, spec, layout, stepped...)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,9 @@ func FormatOf(t *wire.Tally) Format {
 	if t.ReportFormat < 3 {
 		f.Slack = false
 	}
+	if t.ReportFormat == 2 || t.ReportFormat == 3 {
+		f.Inference = inference.Halving
+	}
 	// A model that was submitted under version 1 kept that version's proof until version 4, and its room was worked out for that.
 	switch {
 	case t.Proof == nil || t.Proof.Version >= 2:

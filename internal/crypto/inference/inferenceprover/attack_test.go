@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/opening"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
@@ -306,6 +307,7 @@ func TestForgeriesOfAHalvedAnswerAreRefused(t *testing.T) {
 	features := toyFeatures[:4]
 	for spare, width := range map[int]int{2200: 1024, 16_000: 4096} {
 		f := newFixture(t, scene{records: 200, front: true, strides: inference.Strides{Front: 2, Rest: 3}, program: toyProgram(features, 3, 1, spare), features: features})
+		f.Format = inference.Halving
 		if l := must(f.Layout()); l.Width != width || !l.HalvesAnswer() {
 			t.Fatalf("the strips have %d entries", l.Width)
 		}
@@ -314,6 +316,15 @@ func TestForgeriesOfAHalvedAnswerAreRefused(t *testing.T) {
 			{name: "a halving's point chosen after its challenge", want: inference.ErrSumcheck, fools: mistake{unhashed: "halves"}, cheats: falseOutcome.and(cheats{"late halves": nil})},
 		})
 	}
+}
+
+func TestForgeriesOfAWideWholeAnswerAreRefused(t *testing.T) {
+	features := toyFeatures[:4]
+	f := newFixture(t, scene{records: 400, front: true, strides: inference.Strides{Front: 2, Rest: 3}, program: toyProgram(features, 3, 1, 8000), features: features})
+	if l := must(f.Layout()); l.Width < opening.WideStrip || l.HalvesAnswer() {
+		t.Fatalf("the strips have %d entries", l.Width)
+	}
+	refuse(t, f, openingAttacks)
 }
 
 func refuse(t *testing.T, f *fixture, attacks []attack) {

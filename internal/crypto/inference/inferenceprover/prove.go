@@ -118,7 +118,7 @@ func Prepare(s inference.Subject) error {
 }
 
 func newProver(s *inference.Statement, c *Commitment, randomness []group.Scalar, workers parallel.Pool) (*prover, error) {
-	if s.Format != inference.Padded {
+	if s.Format == inference.Masked {
 		return nil, fmt.Errorf("%w: it asks for a format that is no longer made", inference.ErrStatement)
 	}
 	known, err := s.Decode()

@@ -20,8 +20,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
 )
 
-// vectorFiles has those of today's proofs, and those of version 1, which are never made again.
-var vectorFiles = []string{"../testdata/vectors-2.json.gz", "../testdata/vectors.json"}
+// vectorFiles has those of today's proofs, and those of versions 2 and 1, which are never made again.
+var vectorFiles = []string{"../testdata/vectors-4.json.gz", "../testdata/vectors-2.json.gz", "../testdata/vectors.json"}
 
 var results = map[string]error{
 	"valid": nil, "statement": inference.ErrStatement, "enrolment": inference.ErrEnrolment, "ciphertexts": inference.ErrCiphertexts,
@@ -240,7 +240,8 @@ func (set *vectorSet) addValid(t *testing.T) {
 		"a linear model with a histogram":                   compiled(intmodeltest.Network(random, features, 1)),
 		"a network with two hidden layers":                  compiled(intmodeltest.Network(random, features, 3, 4, 3)),
 		"twenty trees, whose splits are sorted":             compiled(intmodeltest.Forest(rand.New(rand.NewPCG(3, 4)), features, 3, 20, 4)),
-		"narrow strips with a halved answer":                {records: 60, spare: 2200, features: toyFeatures[:3]},
+		"narrow strips with a halved answer":                {records: 31, spare: 8000, features: toyFeatures[:3]},
+		"one more record, which makes that answer whole":    {records: 32, spare: 8000, features: toyFeatures[:3]},
 		"three trees with a score per class":                compiled(intmodeltest.Forest(random, features, 3, 3, 3)),
 	}
 	for seed, found := 0, 0; found < 3; seed++ {
@@ -371,7 +372,7 @@ func makeVectors(t *testing.T) *vectorSet {
 }
 
 func readVectors(tb testing.TB) []*vectorSet {
-	sets := []*vectorSet{{}, {format: inference.Masked}}
+	sets := []*vectorSet{{}, {format: inference.Halving}, {format: inference.Masked}}
 	for n, set := range sets {
 		vectors.Read(tb, vectorFiles[n], set)
 	}
@@ -453,7 +454,7 @@ func FuzzVerify(f *testing.F) {
 		f.Add(uint8(n), []byte(good.Proof), []byte(good.Enrolment), []byte(good.Ciphertexts))
 	}
 	f.Fuzz(func(t *testing.T, n uint8, proof, enrolment, ciphertexts []byte) {
-		set := sets[n%2]
+		set := sets[int(n)%len(sets)]
 		good := set.Proofs[0]
 		v := good
 		v.Proof, v.Enrolment, v.Ciphertexts = proof, enrolment, ciphertexts

@@ -585,7 +585,8 @@ class Verifier:
                 choices.append((opened + 200 * L + sent + 3 * K * L, W, R, kappa, L, K, V, V1))
         _, self.W, self.R, self.kappa, self.L, self.K, self.V, self.V1 = min(choices)
         self.rounds = [length(n - 1) for n in (self.L, len(self.circuit.second_sides()) * self.R, 2 * self.P)]
-        is_halved = self.W >= (1024 if words > 32 else 4096)
+        is_whole = self.s["report_format"] >= 4 and self.W // self.kappa <= 2 * len(self.sample)
+        is_halved = not is_whole and self.W >= (1024 if words > 32 else 4096)
         self.answer_rounds = length(self.W // self.kappa // 8 - 1) if is_halved else 0
         self.m = self.W // self.kappa >> self.answer_rounds
         self.halvings = length(self.V + 3 + self.V1)
@@ -841,7 +842,8 @@ def main() -> None:
         front, packs = ceil(v["records"] * v["front_ppm"], 10**6), ceil(v["features"], 252 // 32)
         if page_size(v["records"], front, packs, v["tables"]) != v["page_size"]:
             sys.exit(f"another size of page for {v}")
-    json.dump([result_of(vector, vectors["circuits"]) for vector in vectors["proofs"]], sys.stdout)
+    results = [result_of({**v, "report_format": int(sys.argv[2])}, vectors["circuits"]) for v in vectors["proofs"]]
+    json.dump(results, sys.stdout)
 
 
 if __name__ == "__main__":

@@ -34,6 +34,7 @@ from tallyboard.errors import (
 )
 from tallyboard.results import Challenge, Check, Privacy, Proof, Result, Score, Submission, Table, Target
 from tallyboard.statements import Statements
+from tallyboard.terms import challenge_template, check_challenge
 
 _default = Client()
 challenge = _default.challenge
@@ -78,7 +79,9 @@ __all__ = [
     "Target",
     "Unreachable",
     "challenge",
+    "challenge_template",
     "check",
+    "check_challenge",
     "choose",
     "compare",
     "final",

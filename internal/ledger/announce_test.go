@@ -90,3 +90,42 @@ func TestACommitmentByItsTermsCountsOnlyOnASavedTallyWithThose(t *testing.T) {
 		t.Error("the two forms are not judged by their digests alone")
 	}
 }
+
+func TestTheBlockThatSavesASubmissionCanEndWithItsCommitments(t *testing.T) {
+	for name, flaw := range map[string]struct {
+		lacking      int // vouches
+		otherTerms   bool
+		saved, taken bool
+	}{
+		"none":            {saved: true, taken: true},
+		"a vouch too few": {lacking: 1},
+		"other terms":     {otherTerms: true, saved: true},
+	} {
+		c, _ := sampledTally(4)
+		a := announced(c, "sepsis", "b", roomFor(5000), ledger.RequestLifeMs)
+		var entries [][]byte
+		for _, member := range c.Quorum()[flaw.lacking:] {
+			entries = append(entries, c.Vouch(member, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: a.Tally.Submission, Proof: a.Tally.Proof}}, ClockMs: c.At.TimeMs}))
+		}
+		terms := proto.CloneOf(a.Tally)
+		if flaw.otherTerms {
+			terms.Sampling.Stride++
+		}
+		results := wire.Hash([]byte("a"))
+		early := lt.Must(c.View().Form(terms, "h0")).Commit(c.Key("h0"), results)
+		verdicts := c.Block(append(entries, c.Vouch(0, &wire.Vouch{Commitments: []*wire.Signed{early}}))...).Verdicts
+		// An entry that has saved something must be kept, or a replay would save it later in the block.
+		saved, err := c.View().Submission(a.Tally.Id)
+		if (err == nil) != flaw.saved || (verdicts[len(entries)] == nil) != flaw.saved {
+			t.Fatalf("%s: looking for the submission gives %v, and the verdicts are %v", name, err, verdicts)
+		}
+		if !flaw.saved {
+			continue
+		}
+		form := lt.Must(c.View().Form(saved, "h0"))
+		block := lt.Must(c.View().BlockOf(form))
+		if (block != nil) != flaw.taken || (flaw.taken && !bytes.Equal(form.Root(results, lt.Must(c.View().Paths(saved, block))[0]), block.Root)) {
+			t.Errorf("%s: the commitment is under %v", name, block)
+		}
+	}
+}

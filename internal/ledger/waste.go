@@ -207,6 +207,9 @@ func (s *step) countItems(member uint32, vouch *wire.Vouch) iter.Seq[*wire.Vouch
 				return
 			}
 		}
+		if s.settleBefore(vouch.Commitments) && !yield(new(wire.Vouch)) {
+			return
+		}
 		for i, signed := range vouch.Commitments {
 			if s.noteCommitment(signed) && !yield(&wire.Vouch{Commitments: vouch.Commitments[i : i+1]}) {
 				return

@@ -6,7 +6,7 @@ import (
 )
 
 func TestNoBacklogKeepsTheProposersOwnEntryOutOfItsBlock(t *testing.T) {
-	a := &app{packer: newPacker(4), own: func() []byte { return []byte("own") }}
+	a := &app{packer: newPacker(4), own: func() [][]byte { return [][]byte{[]byte("own")} }}
 	for _, waiting := range []int{0, 3, maxBlockEntries, 2 * maxBlockEntries} {
 		entries, err := a.unpack(a.pack(a.withOwn(slices.Repeat([][]byte{[]byte("junk")}, waiting))))
 		if err != nil || len(entries) != min(waiting+1, maxBlockEntries) || string(entries[len(entries)-1]) != "own" {

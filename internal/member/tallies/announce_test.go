@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -96,4 +98,34 @@ func TestAnEarlyCommitmentGetsItsCoinOnlyOnceItsSubmissionIsSaved(t *testing.T) 
 	if _, err := r.askForCoin("h0", form.Commit(r.Key("h0"), wire.Hash(digest))); wire.ReasonOf(err) != wire.Reason_REASON_CONFLICT {
 		t.Errorf("other results, by the tally's number: %v", err)
 	}
+}
+
+func TestAProposerBringsEarlyCommitmentsInTheBlockThatSavesTheirSubmission(t *testing.T) {
+	r := stoppedRig(t, announcing())
+	a := r.offerProved(1, func(*wire.Announcement) {})
+	other := proto.CloneOf(a.Tally)
+	other.Sampling.Stride++
+	answered := make(chan error, 1)
+	early := lt.Must(r.View().Form(a.Tally, "h0")).Commit(r.Key("h0"), wire.Hash(nil))
+	stale := lt.Must(r.View().Form(other, "h1")).Commit(r.Key("h1"), wire.Hash(nil))
+	go r.AnswerCommitment(t.Context(), stale.Author, stale)
+	go func() {
+		_, err := r.AnswerCommitment(t.Context(), early.Author, early)
+		answered <- err
+	}()
+	var own [][]byte
+	r.Await("an entry with the commitment", func() bool {
+		own = r.BringCommitments()
+		return len(own) > 0
+	})
+	if entry, _, _ := identity.Parse[wire.Entry](r.Trust.ID, own[0]); len(own) != 1 || len(entry.GetVouch().GetCommitments()) != 1 {
+		t.Fatalf("it brings %d entries, the first being %v", len(own), entry)
+	}
+	ref := &wire.OfferRef{Submission: a.Tally.Submission, Proof: a.Tally.Proof}
+	r.Consortium.Accept(append(r.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Offers: []*wire.OfferRef{ref}, ClockMs: r.At.TimeMs}), own...)...)
+	r.CatchUp()
+	if kept := lt.Must(r.View().FirstCommitment(lt.Must(r.View().Form(r.Tally(1), "h0")))); !proto.Equal(kept, early) {
+		t.Errorf("after that block the ledger has %v", kept)
+	}
+	lt.Must(0, <-answered)
 }

@@ -48,14 +48,18 @@ func (u *unbrought) remove(c *waitingCommitment) {
 	delete(u.all, c)
 }
 
-// oldest returns some of the commitments that have waited for so long and that the ledger lacks, one for each seat of a tally.
-func (u *unbrought) oldest(v *ledger.View, most int, waited time.Duration) (commitments []*wire.Signed, _ error) {
+func (u *unbrought) inOrder() []*waitingCommitment {
 	u.mu.Lock()
 	waiting := slices.Collect(maps.Keys(u.all))
 	u.mu.Unlock()
 	slices.SortFunc(waiting, func(a, b *waitingCommitment) int { return a.since.Compare(b.since) })
+	return waiting
+}
+
+// oldest returns some of the commitments that have waited for so long and that the ledger lacks, one for each seat of a tally.
+func (u *unbrought) oldest(v *ledger.View, most int, waited time.Duration) (commitments []*wire.Signed, _ error) {
 	taken := map[seatInTally]bool{}
-	for _, c := range waiting {
+	for _, c := range u.inOrder() {
 		if len(commitments) == most || time.Since(c.since) < waited {
 			break
 		}
@@ -77,17 +81,52 @@ func (u *unbrought) oldest(v *ledger.View, most int, waited time.Duration) (comm
 	return commitments, nil
 }
 
-// BringCommitments returns the entry with which this member ends a block that it proposes, or nil if it needs none.
-func (w *Worker) BringCommitments() []byte {
-	vouch := new(wire.Vouch)
+// early returns commitments on submissions that this member has announced and that are not saved, one for each seat.
+// A hospital commits only after a quorum has vouched, so as a rule the next block saves those.
+func (w *Worker) early(v *ledger.View) (commitments []*wire.Signed, _ error) {
+	taken := map[string]bool{}
+	for _, c := range w.unbrought.inOrder() {
+		t, name := w.announcements.find(c.commitment.TallyId), string(c.commitment.TallyId)+string(c.signed.Author)
+		if t == nil || taken[name] || len(commitments) == mostBrought {
+			continue
+		}
+		number, err := v.TallyOfCommitment(c.commitment)
+		if err != nil {
+			return nil, err
+		}
+		if number == 0 && fitsAnnounced(v, t, c) {
+			commitments, taken[name] = append(commitments, c.signed), true
+		}
+	}
+	return commitments, nil
+}
+
+func fitsAnnounced(v *ledger.View, t *wire.Tally, c *waitingCommitment) bool {
+	hospital, err := v.HospitalName(c.signed.Author)
+	if err != nil {
+		return false
+	}
+	form, err := v.Form(t, hospital)
+	return err == nil && form.CheckCommitment(c.commitment, c.signed.Author) == nil
+}
+
+// BringCommitments returns the entries with which this member ends a block that it proposes.
+// Early commitments have one of their own, which is refused if the block does not save their submissions after all.
+func (w *Worker) BringCommitments() (entries [][]byte) {
+	var saved, early []*wire.Signed
 	err := w.Replica.ReadCached(func(v *ledger.View) (err error) {
-		vouch.Commitments, err = w.unbrought.oldest(v, mostBrought, 0)
+		saved, err = w.unbrought.oldest(v, mostBrought, 0)
+		if err == nil {
+			early, err = w.early(v)
+		}
 		return err
 	})
-	if err != nil || len(vouch.Commitments) == 0 {
-		return nil // a member that cannot read its state runs no block
+	for _, commitments := range [][]*wire.Signed{saved, early} {
+		if err == nil && len(commitments) > 0 { // a member that cannot read its state runs no block
+			entries = append(entries, wire.Encode(w.key.SignEntry(w.trust.ID, w.Replica.VouchEntry(&wire.Vouch{Commitments: commitments}))))
+		}
 	}
-	return wire.Encode(w.key.SignEntry(w.trust.ID, w.Replica.VouchEntry(vouch)))
+	return entries
 }
 
 // reviewCommitments posts a few of those that no proposer has brought. That wakes a ledger at rest, as it is when all who owe a report are absent.

@@ -1,6 +1,7 @@
 package tallies_test
 
 import (
+	"bytes"
 	"testing"
 
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -23,7 +24,7 @@ func TestAProposerBringsEachWaitingCommitmentOnce(t *testing.T) {
 	}
 	var own []byte
 	r.Await("an entry with one commitment from each hospital", func() bool {
-		own = r.BringCommitments()
+		own = bytes.Join(r.BringCommitments(), nil)
 		entry, _, _ := identity.Parse[wire.Entry](r.Trust.ID, own)
 		return len(entry.GetVouch().GetCommitments()) == 3
 	})

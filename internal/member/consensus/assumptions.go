@@ -65,6 +65,8 @@ import (
 //     TestALinkKeepsToItsRateWithoutTheTimeOfDay, TestALinkIsClosedOnlyIfItsBytesAreNoMessages
 //  23. It would panic on a precommit for the height before a chain's first, and hang up on a peer that has adopted block 1 and says so (gossip.go).
 //     TestNoVoteFromBeforeAGenerationReachesConsensus, TestNoPeerIsToldOfACommitBeforeTheFirstBlock
+//  24. Its reactor tells peers of its step only through its switch, and gossip asks whether a peer is running before each pass (calm.go).
+//     TestNewsWaitsOnlyInACalm, TestGossipRepairsWhatNoPushDelivered
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

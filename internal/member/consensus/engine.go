@@ -48,9 +48,9 @@ func (n *Node) openEngine(settings *config.Config, genesis *types.GenesisDoc, lo
 	n.waiting = mempool.NewCListMempool(settings.Mempool, calls.Mempool(), s.LastBlockHeight, mempool.WithPreCheck(state.TxPreCheck(s)))
 	n.waiting.SetLogger(log)
 	n.waiting.EnableTxsAvailable()
-	executor := state.NewBlockExecutor(states, log, calls.Consensus(), n.waiting, state.EmptyEvidencePool{}, n.blocks,
+	n.executor = state.NewBlockExecutor(states, log, calls.Consensus(), n.waiting, state.EmptyEvidencePool{}, n.blocks,
 		state.BlockExecutorWithBlockTimeTolerance(settings.Consensus.BlockTimeTolerance))
-	n.consensus = cmtconsensus.NewState(settings.Consensus, s.Copy(), executor, n.blocks, n.waiting, &n.conflicts, cmtconsensus.StateMetrics(n.metrics))
+	n.consensus = cmtconsensus.NewState(settings.Consensus, s.Copy(), n.executor, n.blocks, n.waiting, &n.conflicts, cmtconsensus.StateMetrics(n.metrics))
 	n.consensus.SetTimeoutTicker(steady(cmtconsensus.NewTimeoutTicker(), settings.Consensus))
 	n.consensus.SetLogger(log)
 	n.consensus.SetPrivValidator(n.pacer)

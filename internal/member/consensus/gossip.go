@@ -44,6 +44,9 @@ type reactor struct {
 	voters    func(height int64) int // how many members vote
 	first     int64                  // the height of this generation's first block
 	decided   atomic.Int64           // the last block that this member has run
+	news      *newsroom              // set before consensus starts
+
+	lastBlock, calmSince atomic.Pointer[time.Time] // see calm.go
 
 	mu     sync.Mutex // held while early messages are handed over, so that later ones cannot pass them
 	height int64      // whose messages consensus takes now
@@ -54,7 +57,7 @@ func (n *Node) wrapReactor(tamper Tamper) *reactor {
 	r := newReactor(n.inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
 	r.voters, r.conflicts, r.tamper = n.app.votersAt, &n.conflicts, tamper
 	r.first = n.consensus.GetState().InitialHeight
-	n.app.committed = r.committed
+	n.app.committed, n.reactor = r.committed, r
 	return r
 }
 
@@ -121,6 +124,7 @@ func (r *reactor) keepIfEarly(e p2p.Envelope, height int64) bool {
 // committed is called by consensus, which reads its queue of messages again only at the next height. It never waits.
 func (r *reactor) committed(height int64) {
 	r.decided.Store(height)
+	r.noteBlock()
 	go func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -192,19 +196,17 @@ func (p *heldPeer) holdFor(height int64, length time.Duration) time.Duration {
 // TrySend is for CometBFT.
 func (p *heldPeer) TrySend(e p2p.Envelope) bool { return p.needsNot(e) || p.sent(e, p.Peer.TrySend(e)) }
 
-// needsNot is true of the news that this member has a vote, or is about to cast one in a first round. That serves only to spare it a copy from gossip.
+// needsNot is true of the news that this member is about to cast a vote in a first round. That serves only to spare it a copy from gossip.
 func (p *heldPeer) needsNot(e p2p.Envelope) bool {
-	switch m := e.Message.(type) {
-	case *cmtproto.HasVote:
-		return p.reactor.allLinked()
-	case *cmtproto.NewRoundStep:
-		if m.Height == 1 && m.LastCommitRound >= 0 {
-			return true // CometBFT says this as it adopts the first block, and hangs up on whoever does
-		}
-		step := cstypes.RoundStepType(m.Step)
-		return m.Round == 0 && (step == cstypes.RoundStepPrevote || step == cstypes.RoundStepPrecommit) && p.toldOf.Load() == m.Height && p.reactor.allLinked()
+	m, ok := e.Message.(*cmtproto.NewRoundStep)
+	if !ok {
+		return false
 	}
-	return false
+	if m.Height == 1 && m.LastCommitRound >= 0 {
+		return true // CometBFT says this as it adopts the first block, and hangs up on whoever does
+	}
+	step := cstypes.RoundStepType(m.Step)
+	return m.Round == 0 && (step == cstypes.RoundStepPrevote || step == cstypes.RoundStepPrecommit) && p.toldOf.Load() == m.Height && p.reactor.allLinked()
 }
 
 // sent notes whether a message has joined the link's queue, and returns that.

@@ -29,8 +29,9 @@ func voteIn(entry cmtconsensus.WALMessage) *types.Vote {
 // lost or comes too early.
 func (n *Node) push(message cmtconsensus.Message) {
 	envelope := p2p.Envelope{ChannelID: cmtconsensus.DataChannel}
-	if _, isVote := message.(*cmtconsensus.VoteMessage); isVote {
+	if m, isVote := message.(*cmtconsensus.VoteMessage); isVote {
 		envelope.ChannelID = cmtconsensus.VoteChannel
+		n.reactor.news.beforeVote(m.Vote)
 	}
 	var err error
 	envelope.Message, err = cmtconsensus.MsgToProto(message)

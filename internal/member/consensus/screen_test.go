@@ -10,6 +10,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -147,8 +148,9 @@ func TestAProposedBlockPassesOnlyIfItsHashFixesItsBytes(t *testing.T) {
 		flaw(encoded)
 		return ledgertest.Must(encoded.Marshal())
 	}
+	screen := &screen{executor: state.NewBlockExecutor(nil, nil, nil, nil, state.EmptyEvidencePool{}, nil)}
 	check := func(data []byte) error {
-		return checkProposed(v.state, data, types.NewPartSetFromData(data, types.BlockPartSizeBytes).Header())
+		return checkProposed(v.state, data, types.NewPartSetFromData(data, types.BlockPartSizeBytes).Header(), screen.validate)
 	}
 	sound, one := func(*cmtproto.Block) {}, types.Txs{make([]byte, 100_000)}
 	v.ok(check(encode(nil, sound)))

@@ -75,7 +75,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.CreateEmptyBlocksInterval = cmp.Or(c.rest, longestRest)
 	// The pause after a block keeps members who are close together from spending their cores on tiny
 	// blocks. Members who are far apart need less of it, since a block takes them two round trips anyway.
-	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, time.Millisecond)
+	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 0)
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond

@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
+)
+
+// While blocks follow each other quickly and all members are linked, pushes bring everything and gossip has nothing to repair.
+// CometBFT would still tell every peer of each step in a packet of its own, and wake three goroutines for each peer to look for repairs.
+// So in such a calm the news of this member's step waits for its next prevote, and those goroutines sleep.
+// A calm ends by itself unless another block comes, so neither is put off for long.
+
+// calmFor is how long a calm lasts after a block, and how long news may wait. It is shorter than [holdGossipFor].
+const calmFor = 300 * time.Millisecond
+
+// noteBlock begins a calm if the block before came so recently that it cannot have needed gossip.
+func (r *reactor) noteBlock() {
+	now := time.Now()
+	if last := r.lastBlock.Swap(&now); last != nil && now.Sub(*last) < holdGossipFor {
+		r.calmSince.Store(&now)
+	}
+}
+
+// calmLeft returns for how long the calm lasts at least, which is not positive if there is none.
+func (r *reactor) calmLeft() time.Duration {
+	since := r.calmSince.Load()
+	if since == nil || !r.allLinked() {
+		return 0
+	}
+	return calmFor - time.Since(*since)
+}
+
+// AddPeer is for CometBFT, which starts its gossip to the peer.
+func (r *reactor) AddPeer(peer p2p.Peer) { r.Reactor.AddPeer(restingPeer{peer, r}) }
+
+// A restingPeer is a peer as gossip's goroutines see it. Each of those begins every pass by asking whether it is running.
+type restingPeer struct {
+	p2p.Peer
+	reactor *reactor
+}
+
+// IsRunning first waits until the calm has ended, or the peer is seen to be behind.
+func (p restingPeer) IsRunning() bool {
+	state := p.Get(types.PeerStateKey).(*cmtconsensus.PeerState)
+	for left := p.reactor.calmLeft(); left > 0 && state.GetHeight() >= p.reactor.decided.Load() && p.Peer.IsRunning(); left = p.reactor.calmLeft() {
+		time.Sleep(left)
+	}
+	return p.Peer.IsRunning()
+}
+
+// SetSwitch is for CometBFT, whose reactor then broadcasts through a [newsroom].
+func (r *reactor) SetSwitch(links p2p.Switcher) {
+	r.news = &newsroom{Switcher: links, reactor: r}
+	r.Reactor.SetSwitch(r.news)
+}
+
+// A newsroom keeps the latest news of this member's step until that is due. It is safe for concurrent use.
+type newsroom struct {
+	p2p.Switcher
+	reactor *reactor
+
+	mu    sync.Mutex
+	voted int64                   // the last height at which this member has pushed a vote
+	step  *cmtproto.NewRoundStep  // not told yet, or nil
+	block *cmtproto.NewValidBlock // likewise
+	timer *time.Timer             // nil unless some news waits
+}
+
+// TryBroadcast is for CometBFT, which uses it only for the news that this member has a vote. That only spares it a copy from gossip.
+func (n *newsroom) TryBroadcast(e p2p.Envelope) {
+	if !n.reactor.allLinked() {
+		n.Switcher.TryBroadcast(e)
+	}
+}
+
+// BroadcastAsync is for CometBFT, which calls it from a new goroutine each time, and so in any order.
+// Nothing waits once a round has failed or a decided block is missing, or at a member that does not vote.
+func (n *newsroom) BroadcastAsync(e p2p.Envelope) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	mayWait := n.reactor.calmLeft() > 0
+	switch m := e.Message.(type) {
+	case *cmtproto.NewRoundStep:
+		if n.step == nil || stepOf(m).after(stepOf(n.step)) {
+			n.step = m
+		}
+		mayWait = mayWait && m.Round == 0 && m.Height <= n.voted+1
+	case *cmtproto.NewValidBlock:
+		if n.block == nil || !(position{Height: n.block.Height, Round: n.block.Round}).after(position{Height: m.Height, Round: m.Round}) {
+			n.block = m
+		}
+		mayWait = mayWait && m.Round == 0 && !m.IsCommit
+	default:
+		n.Switcher.BroadcastAsync(e)
+		return
+	}
+	if !mayWait {
+		n.tell()
+	} else if n.timer == nil {
+		n.timer = time.AfterFunc(calmFor, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.tell()
+		})
+	}
+}
+
+func stepOf(m *cmtproto.NewRoundStep) position { return position{m.Height, m.Round, int8(m.Step)} }
+
+// beforeVote sends the news that waits with a prevote, so that the two share a packet. A peer must know this member's height to note its votes.
+func (n *newsroom) beforeVote(vote *types.Vote) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.voted = vote.Height
+	if positionOf(vote).Step == prevoteStep {
+		n.tell()
+	}
+}
+
+// tell needs the lock, and never waits.
+func (n *newsroom) tell() {
+	var news []p2p.Envelope
+	if n.step != nil {
+		news = append(news, p2p.Envelope{ChannelID: cmtconsensus.StateChannel, Message: n.step})
+	}
+	if n.block != nil && n.block.Height > n.reactor.decided.Load() {
+		news = append(news, p2p.Envelope{ChannelID: cmtconsensus.StateChannel, Message: n.block})
+	}
+	if n.timer != nil {
+		n.timer.Stop()
+	}
+	n.step, n.block, n.timer = nil, nil, nil
+	n.Peers().ForEach(func(peer p2p.Peer) {
+		for _, e := range news {
+			if !peer.TrySend(e) {
+				go peer.Send(e)
+			}
+		}
+	})
+}

@@ -185,7 +185,7 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 		return err
 	}
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, m.offer)
-	m.submitter.Drew = m.ticket.Nonces.Add
+	m.submitter.Drew, m.submitter.Proposers = m.ticket.Nonces.Add, m.nextProposers
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
 	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
 	committed := func(block *wire.Block, verdicts []error) {
@@ -202,6 +202,14 @@ func (m *member) offer(entry []byte) error {
 		return recovery.ErrStarting
 	}
 	return node.Offer(entry)
+}
+
+func (m *member) nextProposers() []uint32 {
+	node := m.recovery.Node()
+	if node == nil {
+		return nil
+	}
+	return node.NextProposers()
 }
 
 // gossip opens the streams to the peers once there is anything to tell them all. On most starts that is when consensus runs.

@@ -37,9 +37,8 @@ type pacer struct {
 	shortest config.ConsensusConfig
 	propose  time.Duration // the timeout for a proposer that has not gone silent
 	// nextIsAway reports whether the proposer who follows this precommit has gone silent.
-	nextIsAway   func(precommit *cmtproto.Vote) bool
-	tried        func(round int32) int32 // see roundsTried; it may be nil
-	precommitted func()                  // it may be nil
+	nextIsAway func(precommit *cmtproto.Vote) bool
+	tried      func(round int32) int32 // see roundsTried; it may be nil
 
 	// pause and othersPause are time.Durations, and the only fields that other goroutines set: see Node.Ease.
 	pause, othersPause atomic.Int64
@@ -59,9 +58,6 @@ func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
 	p.discountSkipped(vote.Round) // even if this member is silent
 	if err := p.PrivValidator.SignVote(chain, vote); err != nil {
 		return err
-	}
-	if vote.Type == cmtproto.PrecommitType && p.precommitted != nil {
-		p.precommitted()
 	}
 	prevote := votePosition(vote.Height, vote.Round, cmtproto.PrevoteType)
 	if vote.Type == cmtproto.PrevoteType {

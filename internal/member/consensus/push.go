@@ -3,7 +3,10 @@ package consensus
 import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 // ownMessage returns the vote, proposal or part of a block in an entry of the log, or nil unless this node made it.
@@ -32,10 +35,39 @@ func (n *Node) push(message cmtconsensus.Message) {
 	if m, isVote := message.(*cmtconsensus.VoteMessage); isVote {
 		envelope.ChannelID = cmtconsensus.VoteChannel
 		n.reactor.news.beforeVote(m.Vote)
+		defer n.afterVote(m.Vote)
 	}
 	var err error
 	envelope.Message, err = cmtconsensus.MsgToProto(message)
 	if err == nil {
 		n.links.Peers().ForEach(func(peer p2p.Peer) { peer.TrySend(envelope) })
 	}
+}
+
+// afterVote runs on the goroutine that owns consensus's state.
+func (n *Node) afterVote(vote *types.Vote) {
+	switch {
+	case vote.Round > 0 || vote.Height != n.consensus.Height:
+		n.nextProposers.Store(nil)
+	case vote.Type == cmtproto.PrevoteType:
+		turns, roster := n.consensus.Validators.Copy(), n.app.machine.Roster()
+		next := make([]uint32, identity.Faulty(turns.Size())+1)
+		for i := range next {
+			turns.IncrementProposerPriority(1)
+			next[i] = voter(roster, turns.GetProposer().Address).GetId()
+		}
+		n.nextProposers.Store(&next)
+	}
+	if vote.Type == cmtproto.PrecommitType && n.precommitted != nil {
+		n.precommitted()
+	}
+}
+
+// NextProposers returns the f+1 members who are due to propose next, so that one of them is honest.
+// It returns nil outside a calm, since a ledger at rest passes over a dead proposer only if a quorum has an entry that waits.
+func (n *Node) NextProposers() []uint32 {
+	if next := n.nextProposers.Load(); next != nil && n.reactor.calmLeft() > 0 {
+		return *next
+	}
+	return nil
 }

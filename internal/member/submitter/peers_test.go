@@ -66,8 +66,9 @@ func TestWhatOthersPostThroughAPeerKeepsOutNoVouchAndNoSignOfLife(t *testing.T) 
 
 type noPeers struct{}
 
-func (noPeers) Broadcast(*wire.GossipMessage) {}
-func (noPeers) Peers() int                    { return 1 }
+func (noPeers) Broadcast(*wire.GossipMessage)    {}
+func (noPeers) Send(uint32, *wire.GossipMessage) {}
+func (noPeers) Peers() int                       { return 1 }
 
 // Nobody has checked the author of what a peer brings, so a liar must gain no part of a block by naming others.
 func TestALiarHasOnlyItsOwnPartsOfABlock(t *testing.T) {

@@ -1,5 +1,5 @@
-// Package submitter sees entries onto the ledger. It offers each to every member, since any may propose
-// the next block, and repeats the same bytes until a block holds them. So an outage adds no backlog.
+// Package submitter sees entries onto the ledger. It offers each to the members who are about to propose, or to all if it cannot tell,
+// and repeats the same bytes to all until a block holds them. So an outage adds no backlog.
 package submitter
 
 import (
@@ -28,6 +28,7 @@ var errNotOrdered = errors.New("the ledger has not ordered this entry; it needs 
 // Peers sends messages to the other members, and may lose them.
 type Peers interface {
 	Broadcast(*wire.GossipMessage)
+	Send(to uint32, message *wire.GossipMessage)
 	Peers() int
 }
 
@@ -40,6 +41,8 @@ type Submitter struct {
 
 	// Drew, if it is set before any other use, is told of each entry that is only a nonce.
 	Drew func(entry []byte)
+	// Proposers, likewise, returns the members who are about to propose, or nil for all.
+	Proposers func() []uint32
 
 	debts *debts
 	nonce atomic.Pointer[Pending] // one that was sent ahead, or nil
@@ -62,7 +65,7 @@ type Pending struct {
 
 // New returns the submitter of the member that holds key. It repeats nothing before [Submitter.Run].
 func New(key *identity.Key, consortium []byte, peers Peers, offer func([]byte) error) *Submitter {
-	return &Submitter{key: key, consortium: consortium, peers: peers, offer: offer, debts: newDebts(), pending: map[[sha256.Size]byte]*Pending{}}
+	return &Submitter{key: key, consortium: consortium, peers: peers, offer: offer, Proposers: func() []uint32 { return nil }, debts: newDebts(), pending: map[[sha256.Size]byte]*Pending{}}
 }
 
 // Post signs an entry as this member, and sends it.
@@ -115,7 +118,7 @@ func (s *Submitter) Send(entry []byte) *Pending {
 	}
 	s.mu.Unlock()
 	if !known {
-		s.spread(entry)
+		s.spread(entry, s.Proposers())
 	}
 	return p
 }
@@ -134,8 +137,15 @@ func (s *Submitter) Carries(entry []byte) bool {
 	return s.pending[hash] != nil
 }
 
-func (s *Submitter) spread(entry []byte) {
-	s.peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: entry}})
+// spread offers an entry to this member and to some others, or with nil to all.
+func (s *Submitter) spread(entry []byte, to []uint32) {
+	message := &wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: entry}}
+	if to == nil {
+		s.peers.Broadcast(message)
+	}
+	for _, member := range to {
+		s.peers.Send(member, message)
+	}
 	_ = s.offer(entry) // if there is no room now, there may be on the next round
 }
 
@@ -170,7 +180,7 @@ func (s *Submitter) Committed(block *wire.Block, verdicts []error) {
 func (s *Submitter) Run(ctx context.Context) {
 	for wait.For(ctx, resendAfter/2) {
 		for _, entry := range s.overdue() {
-			s.spread(entry)
+			s.spread(entry, nil)
 		}
 	}
 }

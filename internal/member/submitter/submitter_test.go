@@ -18,6 +18,8 @@ func (p *countingPeers) Broadcast(m *wire.GossipMessage) {
 	p.bytes.Add(int64(len(m.GetEntry()) * p.Peers()))
 }
 
+func (p *countingPeers) Send(_ uint32, m *wire.GossipMessage) { p.bytes.Add(int64(len(m.GetEntry()))) }
+
 func start(t *testing.T) (*Submitter, *countingPeers) {
 	peers := new(countingPeers)
 	s := New(identity.NewKey(), wire.Hash(nil), peers, func([]byte) error { return nil })
@@ -111,6 +113,19 @@ func TestEveryNonceIsToldOf(t *testing.T) {
 		s.OrderNonce(t.Context())
 		if carried != 2 {
 			t.Errorf("it told of %d of its 2 nonces", carried)
+		}
+	})
+}
+
+func TestAnEntryGoesToTheNextProposersAndIsRepeatedToAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := start(t)
+		s.Proposers = func() []uint32 { return []uint32{1, 2, 3, 4} }
+		s.Send([]byte{0})
+		first := peers.bytes.Load()
+		time.Sleep(resendAfter * 7 / 4)
+		if again := peers.bytes.Load() - first; first != 4 || again != 11 {
+			t.Errorf("it goes to %d members, and then to %d", first, again)
 		}
 	})
 }

@@ -18,8 +18,8 @@ import (
 )
 
 // vouchEvery is the usual least time between two of a member's vouches, so that one signature covers dozens of reports.
-// It would make a third of them miss their block, but for [Worker.SendVouches].
-const vouchEvery = 50 * time.Millisecond
+// It would make half of them miss their block, but for [Worker.SendVouches].
+const vouchEvery = 100 * time.Millisecond
 
 // proposerLag is about how long a proposer takes from the last precommit of one block to choosing the entries of the next.
 const proposerLag = 15 * time.Millisecond

@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	}
 
 	b := delivery.NewBroadcaster(s, cfg.WholeReports, o.request)
-	follower := duties.NewFollower(s, log)
+	follower := duties.NewFollower(s, b, log)
 	keeper := enrolment.NewKeeper(s, m, cfg, &follower.Duties, log, fail)
 	health.Ask(keeper.IsReady)
 	machines := fleet.New(s.Key, w, log)

@@ -1,4 +1,5 @@
-// Package delivery carries a hospital's reports and other requests to every member, as each has room, and fetches models from them.
+// Package delivery keeps one stream to each member. It carries a hospital's reports and other requests to all of them, as each has room,
+// and brings its duties back from a few. It also fetches models.
 // Nothing is sent until [Broadcaster.Run] is called.
 package delivery
 

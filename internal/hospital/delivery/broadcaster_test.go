@@ -61,6 +61,7 @@ type pipe struct {
 	end     context.CancelFunc
 	answers chan *wire.Answers
 	sent    uint64
+	limit   atomic.Int64
 
 	isSilent atomic.Bool // it answers no ping
 	isEmpty  atomic.Bool // its member's machine has all that was sent
@@ -91,6 +92,7 @@ func (p *pipe) Receive(message any) error {
 
 func (p *pipe) Together(sends func() error) error { return sends() }
 func (p *pipe) MayHoldBytes() bool                { return !p.isEmpty.Load() }
+func (p *pipe) SetLimit(bytes int)                { p.limit.Store(int64(bytes)) }
 func (p *pipe) Ping() error                       { return nil }
 func (p *pipe) RoundTrip() time.Duration          { return ms }
 func (p *pipe) Close() error                      { p.end(); return nil }

@@ -44,7 +44,7 @@ func TestOnlyAQuorumsCurrentAnnouncementIsPassedOnAndOnlyOnce(t *testing.T) {
 		"expired":            {signed(c.Quorum(), func(a *wire.Announcement) { a.Tally.Submission = expiring(-time.Second) }), 0, false},
 		"a later format":     {signed(c.Quorum(), func(a *wire.Announcement) { a.Tally.ReportFormat = 99 }), 0, false},
 	} {
-		f := NewFollower(&site.Site{Trust: c.Trust, Verifier: checkpoint.NewVerifier(c.Trust)}, slog.Default())
+		f := NewFollower(&site.Site{Trust: c.Trust, Verifier: checkpoint.NewVerifier(c.Trust)}, nil, slog.Default())
 		f.Duties.Set(&State{Height: 1})
 		if err := f.hear(nil, []*wire.Announced{test.news, test.news}); (err != nil) != test.isLie || len(f.Announced) != test.passed {
 			t.Errorf("%s: %d passed on, %v", name, len(f.Announced), err)

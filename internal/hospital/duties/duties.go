@@ -24,7 +24,7 @@ type State struct {
 // GenerationToName returns what a report or a sign of life that answers this state names as its generation.
 func (d *State) GenerationToName() []byte { return d.Generation }
 
-// next reads a later state. A stream carries each owed tally only once, so those that d has are kept.
+// next reads a later state. A feed carries each owed tally only once, so those that d has are kept.
 // Only the width of their noise can have changed, which the hospital's own record then says.
 func (d *State) next(view *ledger.View, name string) (*State, error) {
 	record, err := view.Hospital(name)

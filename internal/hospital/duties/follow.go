@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// maxStreams caps the f+1 streams that would make sure of an honest one.
-	maxStreams = 4
-	// turnLimit is how long one stream stays with a member, if the streams are too few to make sure of an honest one.
+	// maxFeeds caps the f+1 feeds that would make sure of an honest one.
+	maxFeeds = 4
+	// turnLimit is how long one feed stays with a member, if the feeds are too few to make sure of an honest one.
 	turnLimit = 5 * time.Second
 	// A member sends something every five seconds.
 	quietLimit = 7 * time.Second
@@ -34,12 +34,17 @@ var (
 	errQuiet    = errors.New("it has gone quiet")
 	errLagging  = errors.New("it lags behind the others")
 	errTurnOver = errors.New("it is another's turn")
-	errHungUp   = errors.New("it ended the stream")
 )
+
+// Feeds is what a follower needs of a [delivery.Broadcaster].
+type Feeds interface {
+	Follow(ctx context.Context, m *site.Member, seen link.Seen, take func(*wire.Assignment) error) error
+}
 
 // A Follower listens to several members, and keeps the newest duties that any of them has proved.
 type Follower struct {
 	site   *site.Site
+	feeds  Feeds
 	log    *slog.Logger
 	Duties wait.Latest[*State]
 	Window Window
@@ -53,8 +58,8 @@ type Follower struct {
 }
 
 // NewFollower returns a follower that knows of no duty until it runs.
-func NewFollower(s *site.Site, log *slog.Logger) *Follower {
-	f := &Follower{site: s, log: log, keptEpoch: s.Trust.Epoch()}
+func NewFollower(s *site.Site, feeds Feeds, log *slog.Logger) *Follower {
+	f := &Follower{site: s, feeds: feeds, log: log, keptEpoch: s.Trust.Epoch()}
 	f.Duties.Set(new(State))
 	f.Announced = make(chan Announcement, waitingAnnouncements)
 	f.heard, _ = lru.New[string, struct{}](rememberedAnnouncements) // it refuses only a size below 1
@@ -81,21 +86,21 @@ func (f *Follower) Run(ctx context.Context) {
 
 func (f *Follower) listenAmong(ctx context.Context, members []*site.Member) {
 	faulty := identity.Faulty(len(members))
-	// A member that is given up goes to the back, so no two streams share one.
+	// A member that is given up goes to the back, so no two feeds share one.
 	unused := make(chan *site.Member, len(members))
-	// Those after the first streams' come in a random order, since liars may be neighbours.
-	spare := members[min(maxStreams, len(members)):]
+	// Those after the first feeds' come in a random order, since liars may be neighbours.
+	spare := members[min(maxFeeds, len(members)):]
 	rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
 	for _, m := range members {
 		unused <- m
 	}
-	var streams sync.WaitGroup
-	for stream := range min(faulty+1, maxStreams) {
-		streams.Go(func() {
+	var feeds sync.WaitGroup
+	for feed := range min(faulty+1, maxFeeds) {
+		feeds.Go(func() {
 			for failures := 0; ; failures++ {
 				m, start := <-unused, time.Now()
-				// Liars can hold every stream open and send no news, which looks like a ledger at rest. So one stream goes round.
-				err := f.listen(ctx, m, stream == 0 && faulty >= maxStreams)
+				// Liars can hold every feed open and send no news, which looks like a ledger at rest. So one feed goes round.
+				err := f.listen(ctx, m, feed == 0 && faulty >= maxFeeds)
 				f.site.NoticeRefusal(err)
 				unused <- m
 				if errors.Is(err, errTurnOver) {
@@ -108,7 +113,7 @@ func (f *Follower) listenAmong(ctx context.Context, members []*site.Member) {
 				if !wait.For(ctx, max(wait.Backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
 					return
 				}
-				// One member's failure is routine. Say something once a stream has tried them all.
+				// One member's failure is routine. Say something once a feed has tried them all.
 				level := slog.LevelDebug
 				if failures+1 == len(members) {
 					level = slog.LevelWarn
@@ -117,7 +122,7 @@ func (f *Follower) listenAmong(ctx context.Context, members []*site.Member) {
 			}
 		})
 	}
-	streams.Wait()
+	feeds.Wait()
 }
 
 // listen returns the reason for which it gave a member up.
@@ -129,29 +134,18 @@ func (f *Follower) listen(ctx context.Context, m *site.Member, oneTurn bool) err
 	quiet := time.AfterFunc(quietLimit, func() { cancel(errQuiet) })
 	defer quiet.Stop()
 	defer cancel(nil)
-	stream, err := m.Hospital.Duties(ctx, new(wire.Empty))
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	defer cancel(nil) // before Close, which would wait for the member
-
 	defer f.Window.forget(m)
 
 	var target uint64 // the best height known, at the time below
 	var since time.Time
-	for stream.Receive() {
-		if news := stream.Msg().Announced; len(news) > 0 {
-			if err := f.hear(m, news); err != nil {
-				return err
-			}
-			continue
+	return f.feeds.Follow(ctx, m, f.site.Client.Seen(), func(news *wire.Assignment) error {
+		if len(news.Announced) > 0 {
+			return f.hear(m, news.Announced)
 		}
 		quiet.Reset(quietLimit)
-		f.Window.advise(m, stream.Msg().Window)
-		stateProof := stream.Msg().StateProof
-		height := stateProof.GetCertificate().GetCheckpoint().GetHeight()
-		best, err := f.accept(ctx, stateProof, height)
+		f.Window.advise(m, news.Window)
+		height := news.StateProof.GetCertificate().GetCheckpoint().GetHeight()
+		best, err := f.accept(ctx, news.StateProof, height)
 		switch {
 		case err != nil:
 			return err
@@ -160,11 +154,8 @@ func (f *Follower) listen(ctx context.Context, m *site.Member, oneTurn bool) err
 		case time.Since(since) > lagLimit:
 			return errLagging
 		}
-	}
-	if stream.Err() == nil {
-		return errHungUp
-	}
-	return errors.Join(context.Cause(ctx), stream.Err())
+		return nil
+	})
 }
 
 // accept takes in a state proof that claims a height, and returns the best height known.

@@ -25,7 +25,7 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 	cfg := &settings.Config{Name: "north", Key: filepath.Join(dir, "key"), Trust: filepath.Join(dir, "trust"), Data: dir}
 	ht.WantError(t, identityfile.WriteTrust(trust, cfg.Trust), "")
 	ht.WantError(t, identityfile.WriteKey(ht.Key, cfg.Key), "")
-	f := NewFollower(lt.Must(site.Open(cfg)), nil)
+	f := NewFollower(lt.Must(site.Open(cfg)), nil, nil)
 	defer f.site.Close()
 
 	// stateProof shows a record that owes some tallies, and carries some of those.

@@ -214,6 +214,10 @@ func (d door) deliver(ctx context.Context, report []byte) error {
 	return d.request(ctx, &wire.Request{Is: &wire.Request_Report{Report: report}})
 }
 
+func followRequest() *wire.Request {
+	return &wire.Request{Is: &wire.Request_Follow{Follow: new(wire.Follow)}}
+}
+
 // request is deliver for anything that a hospital can ask of a member.
 func (d door) request(ctx context.Context, request *wire.Request) error {
 	stream, err := d.link.Open(ctx, link.RequestsStream)

@@ -194,10 +194,7 @@ func TestRevokedKeysCanDoNothingMore(t *testing.T) {
 			c.await(func() error {
 				_, modelErr := d.hospital.GetModel(c.ctx, &wire.Number{Tally: early.tally})
 				deliverErr := d.deliver(c.ctx, []byte{})
-				stream, err := d.hospital.Duties(c.ctx, new(wire.Empty))
-				if err == nil && !stream.Receive() {
-					err = stream.Err()
-				}
+				err := d.request(c.ctx, followRequest())
 				return errors.Join(refused("a fetch", modelErr), refused("a delivery", deliverErr), refused("a stream", err))
 			})
 		}

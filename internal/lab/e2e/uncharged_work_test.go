@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/compress"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -49,9 +52,17 @@ func TestOneHospitalsDutiesCannotExhaustAMembersMemory(t *testing.T) {
 		doors = append(doors, c.doors(c.keyOf(c.Hospitals[0]))[0])
 	}
 	c.allAtOnce(2000, func(ctx context.Context, number int) {
-		if stream, err := doors[number%len(doors)].hospital.Duties(ctx, new(wire.Empty)); err == nil {
-			defer stream.Close()
-			stream.Receive()
+		stream, err := doors[number%len(doors)].link.Open(ctx, link.RequestsStream)
+		if err != nil {
+			return
+		}
+		defer stream.Close()
+		stream.SetLimit(link.MaxRequest)
+		for range 20 { // each takes the place of the last
+			err = errors.Join(err, stream.Send(followRequest()))
+		}
+		for answers := new(wire.Answers); err == nil && !slices.ContainsFunc(answers.Answers, func(a *wire.Answer) bool { return a.Request == 19 }); {
+			err = stream.Receive(answers)
 		}
 	})
 }

@@ -3,7 +3,7 @@
 // Handlers are thin. They establish who is calling, wait for a read index where an answer needs one, and
 // leave the work to packages tallies, blobs and recovery. limits.go shares memory and cores among the callers,
 // so that no flood from one of them starves the others, and account.go charges each request for what it holds.
-// intake.go reads hospitals' reports from their streams, as their credit allows.
+// intake.go reads hospitals' reports from their streams, as their credit allows, and feed.go sends their duties the other way.
 // download.go sends blobs from the disk as the caller reads them. docs/reference/api.md describes the calls.
 package api
 

@@ -1,53 +1,103 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"math"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
 	dutiesPace      = 500 * time.Millisecond
 	dutiesKeepAlive = 5 * time.Second
-	// maxFeeds is for each hospital, which needs one. The rest is for those that a restart has left behind.
-	maxFeeds = 8
 )
 
-// feeds counts each hospital's streams of duties, since each holds the numbers of all that it owes. Its zero value is ready.
-type feeds struct {
-	mu    sync.Mutex
-	count map[string]int
-}
-
-func (f *feeds) open(hospital string) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.count == nil {
-		f.count = map[string]int{}
+// feed sends a hospital its duties and announcements, and returns why it has stopped.
+func (api hospitalAPI) feed(ctx context.Context, name string, follow *wire.Follow, send func(*wire.Assignment) error) error {
+	if err := api.Replica.CheckSeen(ctx, link.Seen{Height: follow.Seen.GetHeight(), History: follow.Seen.GetHistory()}); err != nil {
+		return err
 	}
-	if f.count[hospital] >= maxFeeds {
-		return false
+	if err := api.Replica.Reach(ctx, api.Replica.Head().Height); err != nil {
+		return err
 	}
-	f.count[hospital]++
-	return true
+	charged := func(a *wire.Assignment) error {
+		cost := costOf(a)
+		if err := accountOf(ctx).grow(cost); err != nil {
+			return err
+		}
+		defer accountOf(ctx).grow(-cost)
+		return send(a)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	feeding, ctx := errgroup.WithContext(ctx)
+	feeding.Go(func() error {
+		api.feedAnnouncements(ctx, name, charged)
+		return nil
+	})
+	// A hospital follows f+1 members, so as to have an honest one. That helps only if an honest member which falls behind sends it on to another.
+	feeding.Go(func() error { return api.Replica.WhileCurrent(ctx) })
+	err := api.feedDuties(ctx, name, charged)
+	cancel()
+	return cmp.Or(feeding.Wait(), err, ctx.Err())
 }
 
-func (f *feeds) close(hospital string) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.count[hospital]--
+func (api hospitalAPI) feedAnnouncements(ctx context.Context, name string, send func(*wire.Assignment) error) {
+	for next := api.Tallies.Announcements(name); ; {
+		news, changed := next()
+		if len(news) > 0 && send(&wire.Assignment{Announced: news}) != nil {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
-// dutyFeed is what one stream has told a hospital.
+func (api hospitalAPI) feedDuties(ctx context.Context, name string, send func(*wire.Assignment) error) error {
+	for feed := (dutyFeed{hospital: name}); ctx.Err() == nil; {
+		var (
+			stateProof *wire.StateProof
+			height     uint64
+			keys       []string
+		)
+		err := api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) error {
+			due, err := feed.read(v, api.Tallies.Window())
+			height, keys = v.At().Height, reading.Keys()
+			if due {
+				stateProof, err = reading.StateProofSince(feed.roster)
+				feed.roster = v.At().Roster
+			}
+			return err
+		})
+		if stateProof != nil && err == nil {
+			err = send(&wire.Assignment{StateProof: stateProof, Window: feed.window})
+		}
+		if err != nil {
+			return err
+		}
+		waiting, cancel := context.WithDeadline(ctx, feed.next)
+		api.Replica.AwaitChange(waiting, height, keys)
+		cancel()
+	}
+	return nil
+}
+
+// dutyFeed is what one feed has told a hospital.
 type dutyFeed struct {
 	hospital string
-	roster   uint32                  // the stream has carried the handovers up to this epoch
+	roster   uint32                  // the feed has carried the handovers up to this epoch
 	record   *wire.Hospital          // as gist gives it
 	owed     map[uint64]form.Attempt // for each tally, the width to which its noise has been raised, or 0
 	window   uint64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,6 +41,8 @@ const (
 	// refusalPause is how long a request that has failed keeps its slots after its answer. Without it a
 	// hospital could keep two cores busy just reading requests that the member refuses at once.
 	refusalPause = 250 * time.Millisecond
+	// maxFeeds is for each hospital, since each holds the numbers of all that it owes. It needs one, and the rest is for those that a restart has left behind.
+	maxFeeds = 8
 )
 
 var intakeGauge = monitor.NewGauge("member", "intake_slots", "The slots that hospitals' unanswered requests fill.")
@@ -116,6 +117,7 @@ type sender struct {
 	newest         *answerer        // that of its newest stream
 	freed          chan struct{}    // closed when slots next falls; nil if nobody waits for that
 	tokens         [2]chan struct{} // by bay; they need no lock
+	feeds          chan struct{}    // a token for each; likewise
 }
 
 func newIntake() *intake {
@@ -135,14 +137,20 @@ type messages struct {
 	spool func() (discard func(), _ error)
 }
 
+type (
+	answerFunc func(context.Context, *wire.Request) (*wire.Answer, error)
+	feedFunc   func(ctx context.Context, hospital string, follow *wire.Follow, send func(*wire.Assignment) error) error
+)
+
 // serve answers a hospital's requests until its stream ends.
-func (in *intake) serve(ctx context.Context, hospital string, stream messages, answer func(context.Context, *wire.Request) (*wire.Answer, error)) error {
+func (in *intake) serve(ctx context.Context, hospital string, stream messages, answer answerFunc, feed feedFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	out := &answerer{intake: in, stream: stream, wake: make(chan struct{}, 1)}
 	from := in.join(hospital, out)
 	defer in.update(from, -1, 0)
 	go out.run(ctx)
+	stopFeed := func() {}
 	for number := uint64(0); ; number++ {
 		size, err := stream.next()
 		if err != nil {
@@ -158,6 +166,15 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 		if err != nil {
 			release()
 			return err
+		}
+		if follow := request.GetFollow(); follow != nil {
+			leave()
+			time.AfterFunc(refusalPause, release)
+			stopFeed()
+			if !follow.Stop {
+				stopFeed = out.startFeed(ctx, from, number, follow, feed)
+			}
+			continue
 		}
 		go func() {
 			isAwaited := request.GetCommitment() != nil
@@ -210,7 +227,7 @@ func (in *intake) enterBay(ctx context.Context, from *sender, size int) (leave f
 }
 
 // check answers a request, and leaves its bay.
-func (in *intake) check(ctx context.Context, from *sender, request *wire.Request, leave func(), answer func(context.Context, *wire.Request) (*wire.Answer, error)) (_ *wire.Answer, err error) {
+func (in *intake) check(ctx context.Context, from *sender, request *wire.Request, leave func(), answer answerFunc) (_ *wire.Answer, err error) {
 	if request.GetCodedReport() != nil {
 		leave()
 		leave, err = in.assemble(ctx, from, request)
@@ -306,7 +323,7 @@ func (in *intake) join(hospital string, out *answerer) *sender {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[hospital] == nil {
-		in.senders[hospital] = &sender{name: hospital, tokens: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+		in.senders[hospital] = &sender{name: hospital, tokens: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}, feeds: make(chan struct{}, maxFeeds)}
 	}
 	in.senders[hospital].streams++
 	in.senders[hospital].newest = out
@@ -351,57 +368,5 @@ func (in *intake) update(from *sender, streams, slots int) {
 	}
 	if from.streams == 0 && from.slots == 0 {
 		delete(in.senders, from.name)
-	}
-}
-
-// An answerer writes the answers on one stream, several at a time.
-type answerer struct {
-	intake    *intake
-	stream    messages
-	wake      chan struct{}
-	wantsPing atomic.Bool
-
-	mu      sync.Mutex
-	answers []*wire.Answer
-	slots   int         // that those return
-	timer   *time.Timer // nil unless some answer waits
-}
-
-// add queues an answer. It goes at once if it is urgent, or if half of the hospital's credit waits here.
-func (a *answerer) add(answer *wire.Answer, slots int, urgent bool) {
-	credit := a.intake.credit()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.answers, a.slots = append(a.answers, answer), a.slots+slots
-	switch {
-	case len(a.answers) > 4*mostCredit:
-		a.stream.close() // the hospital sends, and does not read
-	case urgent || 2*a.slots >= credit:
-		wait.Nudge(a.wake)
-	case a.timer == nil:
-		a.timer = time.AfterFunc(answerWithin, func() { wait.Nudge(a.wake) })
-	}
-}
-
-// run starts with a message that has no answers, which grants the first credit.
-func (a *answerer) run(ctx context.Context) {
-	defer a.stream.close()
-	for answers := []*wire.Answer(nil); ; {
-		message := a.intake.withCredit(answers)
-		message.WantsPing = a.wantsPing.Swap(false)
-		if err := a.stream.Send(message); err != nil {
-			return
-		}
-		select {
-		case <-a.wake:
-		case <-ctx.Done():
-			return
-		}
-		a.mu.Lock()
-		if a.timer != nil {
-			a.timer.Stop()
-		}
-		answers, a.answers, a.slots, a.timer = a.answers, nil, 0, nil
-		a.mu.Unlock()
 	}
 }

@@ -54,7 +54,7 @@ func flood(ctx context.Context, in *intake, hospital string, reports, size int, 
 	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 		check()
 		return new(wire.Answer), nil
-	})
+	}, nil)
 	return f
 }
 
@@ -121,7 +121,7 @@ func TestRefusedRequestsAreReadSlowly(t *testing.T) {
 		go in.serve(t.Context(), "junk", messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 			read.Add(1)
 			return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "junk")
-		})
+		}, nil)
 		time.Sleep(time.Second)
 		synctest.Wait()
 		if n := read.Load(); n > 1000 || n < 2*mostCredit {
@@ -172,7 +172,7 @@ func TestStalledAndSlowReportsHoldNoOtherUp(t *testing.T) {
 						intact.Add(1)
 					}
 					return new(wire.Answer), nil
-				})
+				}, nil)
 				synctest.Wait()
 			}
 		}

@@ -33,8 +33,7 @@ type limits struct {
 	// teams or strangers do can take a hospital's or another member's ordinary needs: see sparedBytes.
 	memory  map[string]*fair.Pool
 	leaving map[string]chan struct{} // by class too: see maxLeaving
-	feeds   feeds
-	scratch *fair.Pool // of the disk, for the wide receipts that are being sent
+	scratch *fair.Pool               // of the disk, for the wide receipts that are being sent
 
 	cores     *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
 	disk      *fair.Turns // for reading blobs, which need not wait behind those
@@ -66,7 +65,7 @@ type limits struct {
 const (
 	// sparedBytes is how much of a peer's calls stays outside the capacity, beside its stream.
 	sparedBytes = 1 << 20
-	// Each hospital is spared its stream of duties. All of them together are spared some more, with which they fetch models.
+	// Each hospital is spared its stream. All of them together are spared some more, with which they fetch models.
 	sparedToHospital, sparedToHospitals = 64 << 10, 16 << 20
 )
 

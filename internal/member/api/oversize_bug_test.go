@@ -35,7 +35,7 @@ func TestReportsThatNeverComeHoldUpNoOtherHospital(t *testing.T) {
 					ctx, hangUp := context.WithCancel(t.Context())
 					a := announcer{&flooder{ctx: ctx, size: wire.MaxReportBytes}}
 					a.left.Store(1)
-					in.serve(ctx, fmt.Sprint(stream/2), messages{a, a.next, func() error { hangUp(); return nil }, time.Now, a.spool}, nil)
+					in.serve(ctx, fmt.Sprint(stream/2), messages{a, a.next, func() error { hangUp(); return nil }, time.Now, a.spool}, nil, nil)
 				}
 			}()
 		}

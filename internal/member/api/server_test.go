@@ -177,10 +177,9 @@ func TestASubmissionIsAnsweredOnceAQuorumHasSavedIt(t *testing.T) {
 	})
 	lt.Must(r.view(lt.Must(stateProof, err)).Tally(2))
 
-	l := r.dial(r.Key("h0"))
-	duties := lt.Must(wireconnect.NewHospitalServiceClient(l, l.URL).Duties(t.Context(), new(wire.Empty)))
-	if !duties.Receive() || !slices.Equal(lt.Must(r.view(duties.Msg().StateProof).Hospital("h0")).Duties[0].Owed, []uint64{2}) {
-		t.Errorf("the hospital is not told of it: %v", duties.Err())
+	assignment, err := r.follow("h0", new(wire.Follow))()
+	if err != nil || !slices.Equal(lt.Must(r.view(assignment.StateProof).Hospital("h0")).Duties[0].Owed, []uint64{2}) {
+		t.Errorf("the hospital is not told of it: %v", err)
 	}
 }
 

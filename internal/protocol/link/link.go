@@ -4,7 +4,7 @@
 // certificate authority: a client pins the key that the trust file gives for a member, and a
 // member looks the caller's key up on the ledger.
 //
-// Calls go through Connect. The two kinds of traffic that never stop, reports and members'
+// Calls go through Connect. The two kinds of traffic that never stop, a hospital's work and members'
 // gossip, each have a [Stream] instead.
 package link
 

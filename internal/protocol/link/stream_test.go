@@ -138,3 +138,23 @@ func TestAHospitalHearsFromAMemberThatIsGettingItsBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestALowerLimitEndsAStreamOnlyIfALongerMessageIsComing(t *testing.T) {
+	s, err := dial(t, identity.NewKey(), serve(t, echo)).Open(t.Context(), GossipStream)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		limit int
+		ends  bool
+	}{{2000, false}, {500, true}} {
+		err := s.Send(&wire.Blob{Data: make([]byte, 1000)})
+		if _, nextErr := s.Next(); errors.Join(err, nextErr) != nil {
+			t.Fatal(err, nextErr)
+		}
+		s.SetLimit(c.limit)
+		if err := errors.Join(s.Receive(new(wire.Blob)), s.Send(new(wire.Blob)), s.Receive(new(wire.Blob))); (err != nil) != c.ends {
+			t.Errorf("with a limit of %d: %v", c.limit, err)
+		}
+	}
+}

@@ -20,8 +20,8 @@ import (
 
 const (
 	streamProtocol = "tallyboard-stream"
-	// maxAnswerBytes bounds each message that a member sends on a stream.
-	maxAnswerBytes = 1 << 20
+	// MaxAnswerBytes bounds each message that a member sends on a stream, unless the caller sets another limit.
+	MaxAnswerBytes = 1 << 20
 )
 
 // Open starts a stream to the member, which lasts until it is closed or ctx ends.
@@ -103,7 +103,7 @@ func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() See
 		response.Body.Close()
 		return nil, fmt.Errorf("the member would not start a stream (HTTP status %d); try again", response.StatusCode)
 	}
-	s := newStream(procedure, conn, bufio.NewReader(response.Body), maxAnswerBytes)
+	s := newStream(procedure, conn, bufio.NewReader(response.Body), MaxAnswerBytes)
 	s.cork = cork
 	return s, nil
 }

@@ -86,8 +86,6 @@ const (
 	PublicServiceGetTrustProcedure = "/tallyboard.v1.PublicService/GetTrust"
 	// PublicServiceAskProcedure is the fully-qualified name of the PublicService's Ask RPC.
 	PublicServiceAskProcedure = "/tallyboard.v1.PublicService/Ask"
-	// HospitalServiceDutiesProcedure is the fully-qualified name of the HospitalService's Duties RPC.
-	HospitalServiceDutiesProcedure = "/tallyboard.v1.HospitalService/Duties"
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
 	// RPC.
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
@@ -767,11 +765,6 @@ func (UnimplementedPublicServiceHandler) Ask(context.Context, *wire.AskRequest) 
 
 // HospitalServiceClient is a client for the tallyboard.v1.HospitalService service.
 type HospitalServiceClient interface {
-	// Duties sends the caller's record at once when it has new work, at most twice a second
-	// when it changes otherwise, and every five seconds regardless. A timer is a change only once
-	// the caller should act on it. Each state proof also holds every owed tally that the stream has not
-	// carried yet, and for a round its job.
-	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
 	// GetAnnouncedModel is GetModel for a submission that may not be saved yet.
@@ -789,12 +782,6 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 	baseURL = strings.TrimRight(baseURL, "/")
 	hospitalServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("HospitalService").Methods()
 	return &hospitalServiceClient{
-		duties: connect.NewClient[wire.Empty, wire.Assignment](
-			httpClient,
-			baseURL+HospitalServiceDutiesProcedure,
-			connect.WithSchema(hospitalServiceMethods.ByName("Duties")),
-			connect.WithClientOptions(opts...),
-		),
 		getModel: connect.NewClient[wire.Number, wire.Blob](
 			httpClient,
 			baseURL+HospitalServiceGetModelProcedure,
@@ -812,14 +799,8 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // hospitalServiceClient implements HospitalServiceClient.
 type hospitalServiceClient struct {
-	duties            *connect.Client[wire.Empty, wire.Assignment]
 	getModel          *connect.Client[wire.Number, wire.Blob]
 	getAnnouncedModel *connect.Client[wire.AnnouncedModelRequest, wire.Blob]
-}
-
-// Duties calls tallyboard.v1.HospitalService.Duties.
-func (c *hospitalServiceClient) Duties(ctx context.Context, req *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error) {
-	return c.duties.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetModel calls tallyboard.v1.HospitalService.GetModel.
@@ -842,11 +823,6 @@ func (c *hospitalServiceClient) GetAnnouncedModel(ctx context.Context, req *wire
 
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
-	// Duties sends the caller's record at once when it has new work, at most twice a second
-	// when it changes otherwise, and every five seconds regardless. A timer is a change only once
-	// the caller should act on it. Each state proof also holds every owed tally that the stream has not
-	// carried yet, and for a round its job.
-	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
 	// GetAnnouncedModel is GetModel for a submission that may not be saved yet.
@@ -860,12 +836,6 @@ type HospitalServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	hospitalServiceMethods := wire.File_tallyboard_v1_api_proto.Services().ByName("HospitalService").Methods()
-	hospitalServiceDutiesHandler := connect.NewServerStreamHandlerSimple(
-		HospitalServiceDutiesProcedure,
-		svc.Duties,
-		connect.WithSchema(hospitalServiceMethods.ByName("Duties")),
-		connect.WithHandlerOptions(opts...),
-	)
 	hospitalServiceGetModelHandler := connect.NewUnaryHandlerSimple(
 		HospitalServiceGetModelProcedure,
 		svc.GetModel,
@@ -880,8 +850,6 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 	)
 	return "/tallyboard.v1.HospitalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case HospitalServiceDutiesProcedure:
-			hospitalServiceDutiesHandler.ServeHTTP(w, r)
 		case HospitalServiceGetModelProcedure:
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
 		case HospitalServiceGetAnnouncedModelProcedure:
@@ -894,10 +862,6 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 
 // UnimplementedHospitalServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedHospitalServiceHandler struct{}
-
-func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.Duties is not implemented"))
-}
 
 func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Number) (*wire.Blob, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))

@@ -32,9 +32,10 @@ type Broadcaster struct {
 	members  func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
 	open     func(context.Context, *site.Member) (stream, error)
 	latest   wait.Latest[*roster]
-	change   RequestSwap   // nil but in tests
-	whole    bool          // no report goes in fragments
-	coded    *fair.Rates   // of the bytes of reports that go in fragments
+	change   RequestSwap // nil but in tests
+	whole    bool        // no report goes in fragments
+	coded    *fair.Rates // of the bytes of reports that go in fragments
+	uplink   uplink
 	underWay sync.Map      // by tally, each *delivery
 	refused  atomic.Uint64 // how many reports an honest member has refused
 
@@ -268,10 +269,11 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 			d.parcel.request, d.changeEach = changed, nil
 		}
 	}
+	first := d.parcel
 	if d.changeEach == nil {
-		d.dispersal = d.newDispersal()
+		first = d.plan()
 	}
-	d.sendAll(d.firstParcel())
+	d.sendAll(first)
 	for reviews := time.Tick(ReviewEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -304,12 +306,10 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	}
 }
 
-// firstParcel returns what each member is sent at first. One that has failed may have missed the fragments, and is sent the whole report.
-func (d *delivery) firstParcel() parcel {
+// codedParcel returns what names the fragments. A member that has failed may have missed those, and is sent the whole report.
+func (d *delivery) codedParcel() parcel {
 	p := d.parcel
-	if d.dispersal != nil {
-		p.request, p.sent = d.dispersal.coded, d.dispersal.noteNamed
-	}
+	p.request, p.sent = d.dispersal.coded, d.dispersal.noteNamed
 	return p
 }
 
@@ -350,7 +350,7 @@ func (d *delivery) sendAgain(member int) {
 	case d.hasQuorum():
 		d.resting = append(d.resting, member)
 	case !d.lacking[member].IsZero() && d.dispersal.mayYetReach(d.lacking[member]) && (d.reachesQuorum() || !d.dispersal.hasDriedUp()):
-		d.send(member, d.firstParcel())
+		d.send(member, d.codedParcel())
 	default:
 		d.send(member, d.parcel)
 	}

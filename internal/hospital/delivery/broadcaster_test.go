@@ -63,6 +63,9 @@ type pipe struct {
 	sent    uint64
 	limit   atomic.Int64
 
+	// crossing returns how long a request takes to arrive. Unless it is set, none is said to have.
+	crossing func(*wire.Request) time.Duration
+
 	isSilent atomic.Bool // it answers no ping
 	isEmpty  atomic.Bool // its member's machine has all that was sent
 }
@@ -70,14 +73,21 @@ type pipe struct {
 func (p *pipe) Send(message any) error {
 	number := p.sent
 	p.sent++
+	request := message.(*wire.Request)
 	go func() {
-		answer := &wire.Answer{Request: number, Failure: link.FailureOf(p.call(p.life, message.(*wire.Request)))}
-		select {
-		case p.answers <- &wire.Answers{Credit: testCredit, Answers: []*wire.Answer{answer}}:
-		case <-p.life.Done():
+		if p.crossing != nil && wait.For(p.life, p.crossing(request)) && request.Timed {
+			p.answer(&wire.Answer{Request: number, Arrived: true})
 		}
+		p.answer(&wire.Answer{Request: number, Failure: link.FailureOf(p.call(p.life, request))})
 	}()
 	return nil
+}
+
+func (p *pipe) answer(answer *wire.Answer) {
+	select {
+	case p.answers <- &wire.Answers{Credit: testCredit, Answers: []*wire.Answer{answer}}:
+	case <-p.life.Done():
+	}
 }
 
 func (p *pipe) Receive(message any) error {

@@ -4,8 +4,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -28,32 +30,78 @@ type dispersal struct {
 	began, latest   time.Time // when the fragments were queued, and when one was last answered
 }
 
-// newDispersal returns nil if the exchange's report is to go whole.
-func (e *exchange) newDispersal() *dispersal {
-	p := e.parcel
-	report, reached, crowded := p.request.GetReport(), 0, 0
-	for _, r := range e.routes {
+// plan chooses between whole copies and fragments, and returns what each member is sent at first.
+func (d *delivery) plan() parcel {
+	p := d.parcel
+	report, members, faulty := p.request.GetReport(), len(d.routes), identity.Faulty(len(d.routes))
+	var reached, crowded, busy int
+	for _, r := range d.routes {
 		if r.isOpen() {
 			reached++
 		}
 		if r.isCrowded.Load() {
 			crowded++
 		}
+		if r.isCrowded.Load() || r.isBusy.Load() {
+			busy++
+		}
 	}
-	if crowded > identity.Faulty(len(e.routes)) && len(report)*len(e.routes) <= fragments.CrowdedWholeBytes {
+	within := hopTime
+	if busy > faulty {
+		within = busyTime
+	}
+	room := d.uplink.room(within) / members
+	fits := len(report) <= room || (crowded > faulty && len(report)*members <= fragments.CrowdedWholeBytes)
+	if !fits && d.code != nil && d.code.Suits(len(report)) && reached >= d.code.Needed() && d.coded.Take("", len(report)) == 0 {
+		d.dispersal = d.newDispersal()
+		return d.codedParcel()
+	}
+	p.request = &wire.Request{Is: p.request.Is}
+	// Roots are nearly as long as the report. They must not take a slot more, since members have far less room for long requests.
+	if 2*len(report) <= room && len(report) < wire.SlotBytes {
+		if roots := rootsOf(report); len(report)+len(roots)+requestOverhead < wire.SlotBytes {
+			p.request.Roots = roots
+		}
+	}
+	p.trial = d.newTrial(len(report)+len(p.request.Roots), within)
+	p.request.Timed = p.trial != nil
+	return p
+}
+
+// requestOverhead is more than a request adds to its report and roots.
+const requestOverhead = 32
+
+// rootsOf returns nil for what is no report.
+func rootsOf(blob []byte) []byte {
+	const signedPayload = 2 // a field number
+	report, err := wire.DecodeInPlace[wire.Report](protofield.First(blob, signedPayload).Contents)
+	if err != nil {
 		return nil
 	}
-	if e.code == nil || !e.code.Suits(len(report)) || reached < e.code.Needed() || e.coded.Take("", len(report)) > 0 {
+	return proving.Roots(report)
+}
+
+// newTrial notes that each member is about to be sent so many bytes. It returns nil unless those are to be timed.
+func (e *exchange) newTrial(bytes int, within time.Duration) *trial {
+	if !e.uplink.carry(bytes * len(e.routes)) {
 		return nil
 	}
-	coded, fragments := e.code.Cut(report)
+	quorum := identity.Quorum(len(e.routes))
+	return &trial{uplink: &e.uplink, bytes: bytes * quorum, within: within, lacking: quorum}
+}
+
+func (e *exchange) newDispersal() *dispersal {
+	p := e.parcel
+	coded, fragments := e.code.Cut(p.request.GetReport())
+	trial := e.newTrial(len(fragments[0]), 0)
 	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: e.code.Needed(), faulty: identity.Faulty(len(e.routes))}
 	d.start = sync.OnceFunc(func() {
 		d.mu.Lock()
 		d.began = time.Now()
 		d.mu.Unlock()
 		for member, fragment := range fragments {
-			e.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer, departure: p.departure, holds: p.holds})
+			request := &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}, Timed: trial != nil}
+			e.routes[member].send(parcel{request: request, tally: p.tally, needed: p.needed, done: d.noteAnswer, departure: p.departure, holds: p.holds, trial: trial})
 		}
 	})
 	return d

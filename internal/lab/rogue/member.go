@@ -182,6 +182,9 @@ func (s *served) discardReport(request *wire.Request) {
 func (s *served) Send(message any) error {
 	if answers, ok := message.(*wire.Answers); ok {
 		for _, answer := range answers.Answers {
+			if answer.Arrived {
+				continue
+			}
 			if _, discarded := s.discarded.LoadAndDelete(answer.Request); discarded {
 				answer.Failure = nil
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,7 +30,7 @@ const (
 	goroutineBytes                = 8 << 10
 	// rushBytes is what short requests may have besides, from the member's capacity. One holds its room for over half a second,
 	// until it is checked and synced with its tally's others, so the bay alone would take about seven scores a second from 40 hospitals.
-	rushBytes = 48 << 20
+	rushBytes = 80 << 20
 	// arrivingBytes is for the requests that go straight from the network to a bay. Any other arrives on
 	// the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
 	arrivingBytes = 3 << 20
@@ -43,6 +44,10 @@ const (
 	refusalPause = 250 * time.Millisecond
 	// maxFeeds is for each hospital, since each holds the numbers of all that it owes. It needs one, and the rest is for those that a restart has left behind.
 	maxFeeds = 8
+	// maxFollowBytes bounds a request for one, which is held in no bay.
+	maxFollowBytes = 1 << 10
+	// A stream that was not read for want of room may take heldUpFor to catch up. Its hospital would put the delay down to its line.
+	heldUpFor = time.Second
 )
 
 var intakeGauge = monitor.NewGauge("member", "intake_slots", "The slots that hospitals' unanswered requests fill.")
@@ -56,6 +61,7 @@ type intake struct {
 	bays           [2]bay // for requests of one slot, and for longer ones
 	arriving, slow *semaphore.Weighted
 	isSlow         func(report []byte) bool
+	isBusy         func() bool
 	scratch        func() (*os.File, error)
 	fragments      *assembly.Store
 
@@ -74,17 +80,22 @@ func newBay(halfBytes int64) bay {
 	return bay{spare: semaphore.NewWeighted(halfBytes), inTurn: semaphore.NewWeighted(halfBytes)}
 }
 
-// enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
-func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
-	leaveSpare := func() { l.spare.Release(size) }
+// tryToEnter returns nil if there is no room now.
+func (l bay) tryToEnter(size int64) (leave func()) {
 	if l.spare.TryAcquire(size) {
-		return leaveSpare, nil
+		return func() { l.spare.Release(size) }
 	}
 	if l.rush != nil {
 		if leave, entered := l.rush.TryEnter(int(size)); entered {
-			return leave, nil
+			return leave
 		}
 	}
+	return nil
+}
+
+// enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
+func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
+	leaveSpare := func() { l.spare.Release(size) }
 	// It queues for the spare half until its hospital's turn is free.
 	queueing, stop := context.WithCancel(ctx)
 	defer stop()
@@ -114,16 +125,17 @@ func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave 
 type sender struct {
 	name           string
 	streams, slots int
-	newest         *answerer        // that of its newest stream
-	freed          chan struct{}    // closed when slots next falls; nil if nobody waits for that
-	tokens         [2]chan struct{} // by bay; they need no lock
-	feeds          chan struct{}    // a token for each; likewise
+	newest         *answerer                 // that of its newest stream
+	freed          chan struct{}             // closed when slots next falls; nil if nobody waits for that
+	tokens         [2]chan struct{}          // by bay; they need no lock
+	feeds          chan struct{}             // a token for each; likewise
+	heldUp         atomic.Pointer[time.Time] // when its wait for room last ended; likewise
 }
 
 func newIntake() *intake {
 	return &intake{
 		bays: [2]bay{newBay(shortHalfBytes), newBay(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
-		isSlow: func([]byte) bool { return false }, senders: map[string]*sender{},
+		isSlow: func([]byte) bool { return false }, isBusy: func() bool { return false }, senders: map[string]*sender{},
 	}
 }
 
@@ -167,7 +179,7 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			release()
 			return err
 		}
-		if follow := request.GetFollow(); follow != nil {
+		if follow := request.GetFollow(); follow != nil && size <= maxFollowBytes {
 			leave()
 			time.AfterFunc(refusalPause, release)
 			stopFeed()
@@ -175,6 +187,9 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 				stopFeed = out.startFeed(ctx, from, number, follow, feed)
 			}
 			continue
+		}
+		if request.Timed && !from.wasHeldUp() {
+			out.add(&wire.Answer{Request: number, Arrived: true}, 0, true)
 		}
 		go func() {
 			isAwaited := request.GetCommitment() != nil
@@ -222,8 +237,19 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages, si
 }
 
 func (in *intake) enterBay(ctx context.Context, from *sender, size int) (leave func(), _ error) {
-	which := min(wire.Slots(size)-1, 1)
-	return in.bays[which].enter(ctx, from.tokens[which], int64(size+goroutineBytes))
+	which, room := min(wire.Slots(size)-1, 1), int64(size+goroutineBytes)
+	if leave := in.bays[which].tryToEnter(room); leave != nil {
+		return leave, nil
+	}
+	defer from.noteHeldUp()
+	return in.bays[which].enter(ctx, from.tokens[which], room)
+}
+
+func (s *sender) noteHeldUp() { s.heldUp.Store(new(time.Now())) }
+
+func (s *sender) wasHeldUp() bool {
+	at := s.heldUp.Load()
+	return at != nil && time.Since(*at) < heldUpFor
 }
 
 // check answers a request, and leaves its bay.
@@ -236,6 +262,7 @@ func (in *intake) check(ctx context.Context, from *sender, request *wire.Request
 		}
 	}
 	if report, ok := request.Is.(*wire.Request_Report); ok && in.isSlow(report.Report) {
+		request.Roots = nil // that room is for the report alone
 		leave, err = in.setAside(ctx, report, leave)
 		if err != nil {
 			return nil, err
@@ -297,6 +324,7 @@ func (in *intake) take(ctx context.Context, from *sender, slots int) (int, error
 		in.mu.Unlock()
 		select {
 		case <-freed:
+			from.noteHeldUp()
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
@@ -310,9 +338,10 @@ func (in *intake) credit() int {
 }
 
 func (in *intake) withCredit(answers []*wire.Answer) *wire.Answers {
+	isBusy := in.isBusy()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return &wire.Answers{Credit: uint32(in.creditLocked()), Crowded: len(in.senders) > fragments.Crowd, Answers: answers}
+	return &wire.Answers{Credit: uint32(in.creditLocked()), Busy: isBusy, Crowded: len(in.senders) > fragments.Crowd, Answers: answers}
 }
 
 func (in *intake) creditLocked() int {

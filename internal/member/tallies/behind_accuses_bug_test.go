@@ -86,7 +86,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	verdict := r.TakeReport(ctx, c.Key("h0").Public(), blob)
+	verdict := r.TakeReport(ctx, c.Key("h0").Public(), blob, nil)
 	if wire.ReasonOf(verdict) != wire.Reason_REASON_BAD_PROOF {
 		if !errors.Is(verdict, replica.ErrNotCurrent) {
 			t.Errorf("a member that is one block behind does not say so, and counts this against the hospital: %v", verdict)

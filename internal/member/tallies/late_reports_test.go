@@ -43,7 +43,7 @@ func TestOneHospitalsLateReportsOnALargeCircuitAreCheckedOneAtATime(t *testing.T
 
 	r, ended := stoppedRig(t, c), make(chan error, 2)
 	r.Hold([]byte("model"))
-	send := func() { ended <- r.TakeReport(t.Context(), key.Public(), late) }
+	send := func() { ended <- r.TakeReport(t.Context(), key.Public(), late, nil) }
 	isTurnedAway := func() bool {
 		r.Await("a report's answer", func() bool { return len(ended) > 0 })
 		return connect.CodeOf(<-ended) == connect.CodeResourceExhausted
@@ -98,7 +98,7 @@ func TestTwoHospitalsLateReportsShareNoTurnAtTheLargeRoom(t *testing.T) {
 			report.Inference = []byte{1} // no check gets as far as this
 			key := c.Key(lt.HospitalName(seat))
 			late := wire.Encode(key.Sign(c.Trust.ID, report))
-			go func() { ended <- r.TakeReport(t.Context(), key.Public(), late) }()
+			go func() { ended <- r.TakeReport(t.Context(), key.Public(), late, nil) }()
 		}
 		r.Await("a check to begin", func() bool { return r.UsersOfTheLargeModel() > 0 })
 		time.Sleep(500 * time.Millisecond)

@@ -148,7 +148,7 @@ func TestSumsAreRightThoughTotalsGiveWayAtAnyMoment(t *testing.T) {
 			r.Hold(sealed)
 			vouch.Reports = append(vouch.Reports, r.Keep(number, seat, sealed))
 			for _, report := range [][]byte{stray, sealed} {
-				work.Go(func() { _ = r.TakeReport(ctx, key, report) }) // a late one may be refused
+				work.Go(func() { _ = r.TakeReport(ctx, key, report, nil) }) // a late one may be refused
 			}
 		}
 		r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)

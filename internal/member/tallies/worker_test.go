@@ -69,7 +69,7 @@ func (r rig) save() uint64 {
 }
 
 func (r rig) deliver(seat uint32, report []byte) error {
-	return r.TakeReport(r.t.Context(), r.Key(lt.HospitalName(seat)).Public(), report)
+	return r.TakeReport(r.t.Context(), r.Key(lt.HospitalName(seat)).Public(), report, nil)
 }
 
 func (r rig) progress(number uint64) *wire.Progress { return lt.Must(r.View().Progress(number)) }

@@ -1,0 +1,86 @@
+package delivery
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A shapedLine carries one request after another at a rate, and lets a burst through at once.
+type shapedLine struct {
+	mu          sync.Mutex
+	rate, burst float64 // in bytes a second, and bytes
+	freeAt      time.Time
+}
+
+func (l *shapedLine) take(bytes int) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	timeFor := func(bytes float64) time.Duration { return time.Duration(bytes / l.rate * float64(time.Second)) }
+	l.freeAt = time.Now().Add(max(time.Until(l.freeAt), 0) + timeFor(float64(bytes)))
+	return max(time.Until(l.freeAt)-timeFor(l.burst), 0)
+}
+
+func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
+	const members, size, reports, mbit = 12, 50_000, 1000, 125_000
+	for name, c := range map[string]struct {
+		rate, burst, laterRate float64
+		every                  time.Duration
+		liars                  func(delay time.Duration) time.Duration // when three members say that a request has arrived
+		leastWhole, mostWhole  int
+		mostLate               int // reports that took over half a second to reach the last member
+	}{
+		"wide":                     {rate: 1000 * mbit, every: 100 * ms, leastWhole: reports - 1, mostWhole: reports},
+		"wide, and three stall":    {rate: 1000 * mbit, every: 100 * ms, liars: func(time.Duration) time.Duration { return time.Hour }, leastWhole: reports - 1, mostWhole: reports},
+		"narrow":                   {rate: 10 * mbit, every: time.Second},
+		"narrow, and three hurry":  {rate: 10 * mbit, every: time.Second, liars: func(time.Duration) time.Duration { return 0 }},
+		"narrow, with bursts":      {rate: 10 * mbit, burst: 128 << 10, every: time.Second, mostWhole: 15, mostLate: 10},
+		"too narrow for a rush":    {rate: 100 * mbit, every: 30 * ms, leastWhole: reports / 5, mostWhole: reports * 2 / 3},
+		"wide, and then narrow":    {rate: 1000 * mbit, laterRate: 10 * mbit, every: time.Second, leastWhole: reports/2 - 1, mostWhole: reports/2 + 4, mostLate: 4},
+		"narrow, and then widened": {rate: 10 * mbit, laterRate: 1000 * mbit, every: time.Second, leastWhole: reports/2 - 3, mostWhole: reports / 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var whole, late atomic.Int64
+			line := &shapedLine{rate: c.rate, burst: c.burst}
+			b := broadcasterTo(t, slices.Repeat([]call{func(context.Context, *wire.Request) error { return nil }}, members)...)
+			b.present().code, b.coded = fragments.CodeFor(members), fair.NewRates(1e9, 1e9)
+			for i, r := range b.present().routes {
+				r.stream.(*pipe).crossing = func(request *wire.Request) time.Duration {
+					delay := line.take(proto.Size(request))
+					if i == members-1 && request.GetReport() != nil {
+						whole.Add(1)
+					}
+					if i == members-1 && request.GetCodedReport() == nil && delay > 500*ms {
+						late.Add(1)
+					}
+					if i < 3 && c.liars != nil {
+						return c.liars(delay)
+					}
+					return delay
+				}
+			}
+			for tally := range uint64(reports) {
+				if tally == reports/2 && c.laterRate > 0 {
+					line.mu.Lock()
+					line.rate = c.laterRate
+					line.mu.Unlock()
+				}
+				go b.Deliver(t.Context(), tally, make([]byte, size), notOwed, Consent{})
+				time.Sleep(c.every)
+			}
+			if n := int(whole.Load()); n < c.leastWhole || n > c.mostWhole || int(late.Load()) > c.mostLate {
+				t.Errorf("%s: %d reports went whole, and %d were late", name, n, late.Load())
+			}
+		})
+	}
+}

@@ -80,22 +80,18 @@ func newBay(halfBytes int64) bay {
 	return bay{spare: semaphore.NewWeighted(halfBytes), inTurn: semaphore.NewWeighted(halfBytes)}
 }
 
-// tryToEnter returns nil if there is no room now.
-func (l bay) tryToEnter(size int64) (leave func()) {
+// enter waits for room, and calls heldUp if it has had to. The hospital's token is held while one of its requests has a turn, or waits for one.
+func (l bay) enter(ctx context.Context, token chan struct{}, size int64, heldUp func()) (leave func(), _ error) {
+	leaveSpare := func() { l.spare.Release(size) }
 	if l.spare.TryAcquire(size) {
-		return func() { l.spare.Release(size) }
+		return leaveSpare, nil
 	}
 	if l.rush != nil {
 		if leave, entered := l.rush.TryEnter(int(size)); entered {
-			return leave
+			return leave, nil
 		}
 	}
-	return nil
-}
-
-// enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
-func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
-	leaveSpare := func() { l.spare.Release(size) }
+	defer heldUp()
 	// It queues for the spare half until its hospital's turn is free.
 	queueing, stop := context.WithCancel(ctx)
 	defer stop()
@@ -237,12 +233,8 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages, si
 }
 
 func (in *intake) enterBay(ctx context.Context, from *sender, size int) (leave func(), _ error) {
-	which, room := min(wire.Slots(size)-1, 1), int64(size+goroutineBytes)
-	if leave := in.bays[which].tryToEnter(room); leave != nil {
-		return leave, nil
-	}
-	defer from.noteHeldUp()
-	return in.bays[which].enter(ctx, from.tokens[which], room)
+	which := min(wire.Slots(size)-1, 1)
+	return in.bays[which].enter(ctx, from.tokens[which], int64(size+goroutineBytes), from.noteHeldUp)
 }
 
 func (s *sender) noteHeldUp() { s.heldUp.Store(new(time.Now())) }

@@ -210,17 +210,17 @@ func (s sending) Receive(message any) error {
 func TestARequestThatWaitsForItsHospitalsTurnTakesSpareRoomAsSoonAsThereIsSome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, token, began := newBay(1), make(chan struct{}, 1), time.Now()
-		leaveSpare, _ := b.enter(t.Context(), make(chan struct{}, 1), 1)
-		leaveTurn, _ := b.enter(t.Context(), token, 1)
+		leaveSpare, _ := b.enter(t.Context(), make(chan struct{}, 1), 1, func() {})
+		leaveTurn, _ := b.enter(t.Context(), token, 1, func() {})
 		const later = time.Hour + time.Nanosecond
 		time.AfterFunc(later, leaveSpare)
-		leave, err := b.enter(t.Context(), token, 1)
+		leave, err := b.enter(t.Context(), token, 1, func() {})
 		if err != nil || time.Since(began) != later {
 			t.Fatalf("after %v: %v", time.Since(began), err)
 		}
 		ended, end := context.WithTimeout(t.Context(), time.Second)
 		defer end()
-		if _, err := b.enter(ended, token, 1); err == nil {
+		if _, err := b.enter(ended, token, 1, func() {}); err == nil {
 			t.Error("a full bay takes another")
 		}
 		leave()

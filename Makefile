@@ -336,6 +336,12 @@ FINALISTS ?= 10000
 test-finalists: runtime
 	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run ALargeFinal -finalists $(FINALISTS)
 
+# The time and the CPU from the close of a sealed final to its checked result, for 100 finalists on 20,000 patients. MODELS can also be forests.
+MODELS ?= mixed
+.PHONY: time-final
+time-final: runtime
+	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run TimeASealedFinal -timed-final $(MODELS)
+
 # Makes the ledger, receipts, boards and stopped consortium that all later code must accept, once for each new version of the rules.
 .PHONY: golden
 golden: build venv

@@ -81,7 +81,7 @@ func (c *Client) waitUntilSealed(ctx context.Context, challenge string, progress
 			last = words
 			progress(words)
 		}
-		wait.For(ctx, min(max(pause, time.Second), time.Minute))
+		wait.For(ctx, min(max(pause, time.Second), 10*time.Second)) // this clock may be slow, and the close can be put off
 	}
 }
 

@@ -52,6 +52,7 @@ type setup struct {
 	configure  func(c *local.Consortium, index int, cfg *member.Config) error
 	mayStop    bool          // the test reads Crashes itself
 	patience   time.Duration // if not the usual
+	memoryMiB  heap.Bound    // of each node, if not the least
 }
 
 // cluster is one test's consortium. Its methods fail that test.
@@ -104,7 +105,7 @@ func layOut(t *testing.T, s setup) *cluster {
 	}
 	ok(t, err)
 	plan := local.Plan{Members: cmp.Or(s.members, 4), Teams: local.Names("team", 3), Challenges: s.challenges, ConfigureMember: s.configure}
-	plan.MemoryMiB = heap.LeastBound
+	plan.MemoryMiB = cmp.Or(s.memoryMiB, heap.LeastBound)
 	hospitals := s.hospitals
 	for _, k := range s.tasks {
 		plan.Challenges, hospitals = append(plan.Challenges, k.plan()), max(hospitals, len(k.sets))

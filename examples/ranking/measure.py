@@ -99,7 +99,7 @@ class Challenge:
 
 def enter(teams: list[tallyboard.Client], files: list[bytes]) -> None:
     with ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
-        list(pool.map(lambda team, file: team.submit(file, NAME, wait=False), teams, files))
+        list(pool.map(lambda team, file: team.submit(file, NAME, wait=False, progress=None), teams, files))
 
 
 def rehearse(challenge: Challenge, field: list[Any]) -> tuple[list[bytes], dict[str, Any], float]:
@@ -148,8 +148,11 @@ def measure(case: str, runs: int, changes: dict[str, Any]) -> tuple[float, bool]
         places, ranked = losses[teams].argsort().argsort() + 1, int(board.not_ranked.isna().sum())
         taus.append(kendalltau(places, range(len(places))).statistic)
         is_whole = is_whole and ranked == len(field) and set(board.records) == {len(challenge.table.private)}
-        error = (board[figure].astype(float) - exact[teams]).std()
-        print(f"  tau {taus[-1]:.3f}; {ranked} ranked; error {error:.4f}; the first is truly {places[0]}", flush=True)
+        error = (board[figure].fillna(board.rank_bound) - exact[teams]).std()
+        print(
+            f"  tau {taus[-1]:.3f}; {ranked} ranked on {board.records.min()}; error {error:.4f}; the first is truly {places[0]}",
+            flush=True,
+        )
     return float(np.mean(taus)), is_whole
 
 

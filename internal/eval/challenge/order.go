@@ -27,7 +27,7 @@ const (
 type Order struct {
 	// Ranks says which models get a rank at all: "all", only "strong" ones, or "none" of middling quality.
 	Ranks string `json:"ranks"`
-	// Noise is the standard deviation that it gives the figure, with the bins, if no hospital widens it. It is nil if the figure is swamped.
+	// Noise is the standard deviation that it gives the figure, with the bins, if no hospital widens it. It is nil if the figure is undefined.
 	// Spread is that of the teams' true figures.
 	Noise  *float64 `json:"noise"`
 	Spread float64  `json:"spread"`
@@ -35,6 +35,8 @@ type Order struct {
 	Tau     float64 `json:"tau"`
 	TauLow  float64 `json:"tau_low"`
 	TauHigh float64 `json:"tau_high"`
+	// LeftOut means that scores will not show the figure, since one hospital could put it far off. A sealed final still ranks by it.
+	LeftOut bool `json:"left_out"`
 	// Suits means that all get a rank, and that Tau is at least [LeastTau].
 	Suits bool `json:"suits"`
 }
@@ -56,10 +58,12 @@ func (s *typicalScore) usualSpread(m *metrics.Metric) float64 {
 // order takes the spread, or 0 for the usual one, and whether models are ranked however near they are to ignoring the patient.
 func (s *typicalScore) order(spec *wire.ChallengeSpec, spread float64, isSealed bool) *Order {
 	m := metrics.Find(spec.RankBy)
-	o := &Order{Ranks: "none", Noise: s.honest.NoiseError(m.Name), Spread: cmp.Or(spread, s.usualSpread(m))}
-	if o.Noise == nil || s.allowed.NoiseError(m.Name) == nil || !(o.Spread > 0) {
+	o, merit := &Order{Ranks: "none", Spread: cmp.Or(spread, s.usualSpread(m))}, s.allowed.FinalistMerit(m.Name)
+	if merit.Figure == nil || !(o.Spread > 0) {
 		return o
 	}
+	o.Noise = new(merit.Deviation * merit.FairShare)
+	o.LeftOut = s.allowed.Merit(m.Name).Figure == nil
 	if m.Name == "auroc" || m.Name == "c_index" {
 		binned := s.exact[slices.IndexFunc(s.exact, func(t metrics.Scored) bool { return m.Applies(t.Table) })]
 		*o.Noise = math.Hypot(*o.Noise, blurOfBins/float64(binned.Bins.Len()))
@@ -117,6 +121,9 @@ func (f *Forecast) Words(rankBy string) string {
 		default:
 			sentences = append(sentences, fmt.Sprintf("%s would rank by %s with a Kendall's tau of about %.2f, which puts %.0f%% of the pairs of teams in their true order. "+
 				"That is if their figures spread by %.2g; with half or twice that spread, tau is %.2f or %.2f.", phase, rankBy, o.Tau, 50+50*o.Tau, o.Spread, o.TauLow, o.TauHigh))
+			if o.LeftOut {
+				sentences = append(sentences, "Its scores would give each team's place, but leave the figure itself out as too unsure.")
+			}
 		}
 	}
 	verdict := fmt.Sprintf("These terms suit %d records.", f.Records)

@@ -20,10 +20,10 @@ import (
 // its ranks have typicalCorrelation with the truth's.
 const typicalSeparation, typicalRecall, typicalCorrelation = 1.19, 0.8, 0.65
 
-// A typicalScore is that of such a model in one phase: with no noise, with the noise that honest hospitals add, and with the wider one that readers allow for.
+// A typicalScore is that of such a model in one phase: with no noise, and with the noise that readers allow for.
 type typicalScore struct {
-	width                  privacy.Width
-	exact, honest, allowed metrics.Tables
+	width          privacy.Width
+	exact, allowed metrics.Tables
 }
 
 func typicalIn(spec *wire.ChallengeSpec, final bool, p Population) (*typicalScore, error) {
@@ -32,12 +32,7 @@ func typicalIn(spec *wire.ChallengeSpec, final bool, p Population) (*typicalScor
 	if err != nil {
 		return nil, err
 	}
-	return &typicalScore{
-		width:   width,
-		exact:   scoredWith(spec, counts, 0, 0, metrics.Method{IgnoresGrid: true, IgnoresUnseen: true, IsLinear: true, IgnoresCaps: true}), // its intervals are of the sample alone
-		honest:  scoredWith(spec, counts, width, p.Hospitals, metrics.Method{TrustsNoise: true}),
-		allowed: scoredWith(spec, counts, width, p.Hospitals, metrics.Method{}),
-	}, nil
+	return &typicalScore{width, scoredWith(spec, counts, 0, 0), scoredWith(spec, counts, width, p.Hospitals)}, nil
 }
 
 // typicalCounts returns the true counts of a typical model in each table, as signed counts that have no noise yet.
@@ -66,11 +61,13 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 }
 
 // scoredWith scores typical counts as if so many hospitals had added noise of this width, or with 0 none.
-func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privacy.Width, hospitals int, method metrics.Method) metrics.Tables {
+func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privacy.Width, hospitals int) metrics.Tables {
 	typical = slices.Clone(typical)
 	for i, c := range typical {
-		c.Method, typical[i].Method = method, method
-		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals), AllowedSigma: method.AllowedSigma(width, hospitals)}
+		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals), AllowedSigma: c.Method.AllowedSigma(width, hospitals)}
+		if width == 0 { // its intervals are then of the sample alone
+			typical[i].Method = metrics.Method{IgnoresGrid: true, IgnoresUnseen: true, IsLinear: true, IgnoresCaps: true}
+		}
 		if losses := loss.Of(c.Target); losses != nil && (width > 0 || c.Kind == target.Region || target.HasLossOverClasses(c.Target)) && !c.AgainstRest {
 			ofSums := width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts))
 			typical[i].Signed.Sums = c.ExpectedSums(ofSums, hospitals)

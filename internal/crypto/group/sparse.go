@@ -4,7 +4,7 @@ package group
 type Span struct{ From, To int }
 
 // A SparseBasis is for subsets that have at most one point in each of some public spans, as a tree has one leaf.
-// Up to 31 points of a span then take one addition, and not five. It is safe for concurrent use.
+// Up to 31 points of a span, or with AVX2 alone 64, then take one addition. It is safe for concurrent use.
 type SparseBasis struct {
 	basis *Basis
 	// The accelerator sets these. The pieces have the points that the rows lack, and halves is the sum of the rows' halves.

@@ -56,9 +56,9 @@ type Basis struct {
 	points []Point
 
 	// Each form is made when it is first needed. Entry 16i + k of sums adds up the points 4i + j for each bit j of k.
-	portably, inRows, singly sync.Once
-	sums                     []affine
-	lanes                    laneBasis
+	portably, inRows, singly, inWords sync.Once
+	sums                              []affine
+	lanes                             laneBasis
 }
 
 // NewBasis returns the basis for points, which must not change afterwards.
@@ -89,9 +89,7 @@ func SubsetSums(subsets [][]uint64, b *Basis) []Point {
 
 // addSubsets adds the sum of each subset to the point in its place.
 func (b *Basis) addSubsets(sums []*Point, subsets [][]uint64) {
-	// A long basis is never made in both forms.
-	const short = 8 * ScalarSize
-	if inLanes(len(sums)) || (inLanes(laneCount) && len(sums) > 0 && len(b.points) > short) {
+	if lanes != nil && len(sums) > 0 {
 		lanes.addSubsets(sums, subsets, b)
 		return
 	}

@@ -21,7 +21,6 @@ func TestEveryWindowWidthOnEveryPath(t *testing.T) {
 	}
 }
 
-// The terms fill several parts, and some of another.
 func TestALongSumAgreesOnEveryPath(t *testing.T) {
 	scalars, points := randomTerms(45)
 	half, power := new(Scalar).Invert(ScalarFromUint64(2)), ScalarFromUniform(&[64]byte{31: 1 << 3})
@@ -37,6 +36,12 @@ func TestALongSumAgreesOnEveryPath(t *testing.T) {
 		if !new(Point).put(lanes.sum(terms, width)).Equal(want) {
 			t.Errorf("windows of %d bits give another sum", width)
 		}
+	}
+	const tooMany = MostTerms/45 + 1
+	sum := new(Point).VarTimeMultiScalarMult(scalars, points)
+	want.ScalarMult(ScalarFromUint64(tooMany), sum)
+	if !sum.VarTimeMultiScalarMult(slices.Repeat(scalars, tooMany), slices.Repeat(points, tooMany)).Equal(want) {
+		t.Error("more terms than are multiplied at once give another sum")
 	}
 }
 

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -47,13 +48,19 @@ func (t *Terms) AddAll(x *Scalar, factors []Scalar, points []Point) {
 	}
 }
 
+// MostTerms are multiplied at once, in about 8 MB. More would hardly be quicker for each.
+const MostTerms = 1 << 15
+
 // VarTimeSum sets v to the sum of the products. Its running time shows them, so
 // they must be public.
 func (v *Point) VarTimeSum(t *Terms) *Point {
 	n := len(t.points)
 	switch {
+	case n > MostTerms:
+		first := new(Point).VarTimeSum(&Terms{t.scalars[:n/2], t.points[:n/2]})
+		return v.Add(first, v.VarTimeSum(&Terms{t.scalars[n/2:], t.points[n/2:]}))
 	case lanes != nil && n >= 8:
-		return v.put(lanes.sum(t, lanes.bestWidth(n)))
+		return v.put(lanes.sum(t, bestWidth(n, laneCount)))
 	case n >= 96:
 		return v.put(pippenger(t, bestWidth(n, 1)))
 	default: // too few points to fill the buckets
@@ -157,42 +164,37 @@ func signedDigits(scalars []Scalar, width, windows int) digits {
 	return d
 }
 
-// set cuts the factors into digits, in the memory that d has if that is enough.
+// set cuts the factors into digits, in the memory that d has if that is enough. Adding 2^(width−1) − 1 to every window makes all the carries at once.
 func (d *digits) set(factors []Scalar) {
-	d.all = roomFor(d.all, len(factors)*d.windows)
+	const together = 4 // the last of a factor may run into the room of the next
+	d.all = roomFor(d.all, len(factors)*d.windows+together)[:len(factors)*d.windows]
+	const ones = 1 | 1<<16 | 1<<32 | 1<<48
+	width, bias := uint(d.width)&15, uint64(1)<<(d.width-1)-1
+	var biases [7]uint64 // with room for any windows
+	for at := uint(0); at < width*uint(d.windows); at += width {
+		biases[at/64] |= bias << (at % 64)
+		biases[at/64+1] |= bias >> (64 - at%64)
+	}
+	two, one, unbias := uint64(1)<<(2*width)-1, (uint64(1)<<width-1)*(1|1<<32), (1<<15-bias)*ones
 	var limbs [64]scalars.Limbs
+	var raised [8 * len(biases)]byte
 	for k := range factors {
 		if k%len(limbs) == 0 {
 			scalars.SetLimbs(limbs[:], factors[k:])
 		}
-		if row := d.of(k); d.width == 8 && len(row) == ScalarSize {
-			bytewiseDigits((*[ScalarSize]int16)(row), &limbs[k%len(limbs)])
-		} else {
-			cutDigits(row, uint(d.width)&15, limbs[k%len(limbs)])
+		var word, carry uint64
+		for i, limb := range &limbs[k%len(limbs)] {
+			word, carry = bits.Add64(limb, biases[i], carry)
+			binary.LittleEndian.PutUint64(raised[8*i:], word)
+		}
+		binary.LittleEndian.PutUint64(raised[32:], biases[4]+carry)
+		binary.LittleEndian.PutUint64(raised[40:], biases[5])
+		for window := 0; window < d.windows; window += together {
+			row, at := d.all[k*d.windows+window:][:together], uint(window)*width
+			x := binary.LittleEndian.Uint64(raised[at/8:]) >> (at % 8)
+			x = x&two | x>>(2*width)&two<<32
+			x = ((x&one | x>>width&one<<16) + unbias) ^ ones<<15
+			row[0], row[1], row[2], row[3] = int16(x), int16(x>>16), int16(x>>32), int16(x>>48)
 		}
 	}
 }
-
-func cutDigits(row []int16, width uint, rest scalars.Limbs) {
-	half, mask, carry := 1<<(width-1), 1<<width-1, 0
-	l0, l1, l2, l3, back := rest[0], rest[1], rest[2], rest[3], (64-width)&63
-	for w := range row {
-		digit := int(l0)&mask + carry
-		carry = (digit + half - 1) >> width
-		row[w] = int16(digit - carry<<width)
-		l0, l1, l2, l3 = l0>>width|l1<<back, l1>>width|l2<<back, l2>>width|l3<<back, l3>>width
-	}
-}
-
-// bytewiseDigits is for the usual width of 8 bits. Adding 127 to every byte makes all the carries at once.
-func bytewiseDigits(row *[ScalarSize]int16, limbs *scalars.Limbs) {
-	var word, carry uint64
-	for k, limb := range limbs {
-		word, carry = bits.Add64(limb, 0x7f7f7f7f7f7f7f7f, carry)
-		eight := (*[8]int16)(row[8*k:])
-		eight[0], eight[1], eight[2], eight[3] = lessBias(word), lessBias(word>>8), lessBias(word>>16), lessBias(word>>24)
-		eight[4], eight[5], eight[6], eight[7] = lessBias(word>>32), lessBias(word>>40), lessBias(word>>48), lessBias(word>>56)
-	}
-}
-
-func lessBias(word uint64) int16 { return int16(uint8(word)) - 0x7f }

@@ -22,6 +22,9 @@ const (
 	fullBatch, maxBatch = 16, 32
 	// A batch of fewer than smallBatch takes in those of other tallies that are due.
 	smallBatch = 8
+	// While a member lacks processor time, no core is idle for a batch's sake, and a report's wait is that for the work before it.
+	// So starvedBatch then stands for all three. It takes a tenth off the multiplications, and shares a remainder among more.
+	starvedBatch = 48
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
 )
@@ -99,10 +102,19 @@ func (c *batchVerifier) withdraw(g *gathering, job *check) bool {
 	return len(g.checks) < waiting
 }
 
+// sizes returns smallBatch, fullBatch and maxBatch, or what stands for them.
+func (c *batchVerifier) sizes() (small, full, most int) {
+	if c.load.isStarved() {
+		return starvedBatch, starvedBatch, starvedBatch
+	}
+	return smallBatch, fullBatch, maxBatch
+}
+
 // join adds a check to its tally's gathering, which falls due when the least patient of its checks does.
 func (c *batchVerifier) join(job *check) *gathering {
 	slack, _ := c.load.slack()
 	linger := max(job.linger, slack/4)
+	_, full, _ := c.sizes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g := c.byTally[job.tally]
@@ -113,7 +125,7 @@ func (c *batchVerifier) join(job *check) *gathering {
 	g.checks = append(g.checks, job)
 	switch dueAt := time.Now().Add(linger); {
 	case g.isDue:
-	case linger == 0 || len(g.checks) >= fullBatch:
+	case linger == 0 || len(g.checks) >= full:
 		c.fallDue(g)
 	case g.timer == nil:
 		g.dueAt, g.timer = dueAt, time.AfterFunc(linger, func() {
@@ -141,11 +153,12 @@ func (c *batchVerifier) fallDue(g *gathering) {
 
 // take returns the next batch, which is empty if nothing is due.
 func (c *batchVerifier) take() (batch []*check) {
+	small, _, most := c.sizes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.due) > 0 && len(batch) < smallBatch {
+	for len(c.due) > 0 && len(batch) < small {
 		g := c.due[0]
-		n := min(len(g.checks), maxBatch-len(batch))
+		n := min(len(g.checks), most-len(batch))
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
 		if len(g.checks) > 0 {

@@ -58,6 +58,25 @@ func TestChecksGatherByTally(t *testing.T) {
 	})
 }
 
+func TestAStarvedMemberTakesLargerBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBatchVerifier(&load{lack: greatestLack, lackAt: time.Now()}, 1, nil)
+		for range maxBatch {
+			c.join(&check{tally: 1, linger: time.Hour})
+		}
+		if batch := c.take(); len(batch) > 0 {
+			t.Fatalf("%d checks did not wait for more", len(batch))
+		}
+		c.join(&check{tally: 1})
+		for range starvedBatch {
+			c.join(&check{tally: 2})
+		}
+		if first, second := len(c.take()), len(c.take()); first != starvedBatch || second != maxBatch+1 {
+			t.Errorf("its batches have %d and %d checks", first, second)
+		}
+	})
+}
+
 func TestAMootCheckEndsOnlyIfNoCoreHasBegunIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBatchVerifier(new(load), 1, nil)

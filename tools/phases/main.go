@@ -26,8 +26,8 @@ import (
 	"time"
 )
 
-// milestones are in the order of a score. Hospitals reach the first five, and members the rest.
-var milestones = []string{"began", "committed", "tossed", "proved", "sent", "vouched", "sealed", "shared", "decrypted"}
+// milestones are in the order of a score. Hospitals reach those from began to sent, and members the rest.
+var milestones = []string{"offered", "began", "committed", "tossed", "proved", "sent", "vouched", "sealed", "shared", "decrypted"}
 
 var reached = regexp.MustCompile(`^time=(\S+) .*msg=reached .*milestone=(\w+) id=(\w+)`)
 

@@ -56,7 +56,7 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 	return g.vouch, g.err
 }
 
-// storeGroup waits until a group is closed, and stores those of its reports that are not in doubt.
+// storeGroup waits until a group is closed, stores it, and vouches for those of its reports that are not in doubt.
 func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	defer close(g.stored)
 	select {
@@ -70,6 +70,11 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	}
 	d.mu.Unlock()
 	w.grouped.reports.Add(-int64(len(g.arrivals)))
+	// In order of seat, every member names a tally's reports in the same bytes, which a block holds once.
+	slices.SortFunc(g.arrivals, func(x, y *arrival) int { return cmp.Compare(x.seat(), y.seat()) })
+	// The disk works while the checks are finished. A report that then proves false is its seat's first, and so is kept as evidence anyway.
+	stored := make(chan error)
+	go func() { stored <- w.storeReports(d, g.arrivals) }()
 	closeWidest(g.arrivals)
 	good := slices.DeleteFunc(slices.Clone(g.arrivals), (*arrival).isInDoubt)
 	d.mu.Lock()
@@ -77,33 +82,33 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 		d.grouped[a.seat()] = !a.isInDoubt() // so that those in doubt gather again
 	}
 	d.mu.Unlock()
-	if len(good) == 0 {
+	g.err = <-stored
+	if g.err != nil || len(good) == 0 {
 		return
 	}
-	// In order of seat, every member names a tally's reports in the same bytes, which a block holds once.
-	slices.SortFunc(good, func(x, y *arrival) int { return cmp.Compare(x.seat(), y.seat()) })
-	var (
-		reports [][]byte
-		vouch   wire.Vouch
-	)
+	var vouch wire.Vouch
 	for _, a := range good {
-		reports = append(reports, a.blob)
 		if a.form.Tally.Seal == nil {
 			vouch.Reports = append(vouch.Reports, a.ref()...)
 		}
 	}
-	store := w.Blobs.PutEvidence
-	if len(vouch.Reports) == 0 {
-		store = w.Blobs.AppendEvidence
-	}
-	g.err = store(d.id, reports...)
-	if g.err == nil && len(vouch.Reports) > 0 {
+	if len(vouch.Reports) > 0 {
 		g.vouch = w.vouches.add(&vouch)
 		monitor.Reached(w.Log, d.id, "vouched")
 	}
-	if g.err == nil {
-		d.noteStored(good)
+	d.noteStored(good)
+}
+
+// storeReports waits for no sync if all the reports came after their seal, since those get no vouch.
+func (w *Worker) storeReports(d *tallyState, arrivals []*arrival) error {
+	reports, store := make([][]byte, len(arrivals)), w.Blobs.AppendEvidence
+	for i, a := range arrivals {
+		reports[i] = a.blob
+		if a.form.Tally.Seal == nil {
+			store = w.Blobs.PutEvidence
+		}
 	}
+	return store(d.id, reports...)
 }
 
 // joinGroup adds a report to its tally's open group, and reports whether it is the first there.

@@ -13,26 +13,26 @@ import (
 // While blocks follow each other quickly and all members are linked, pushes bring everything and gossip has nothing to repair.
 // CometBFT would still tell every peer of each step in a packet of its own, and wake three goroutines for each peer to look for repairs.
 // So in such a calm the news of this member's step waits for its next prevote, and those goroutines sleep.
-// A calm ends by itself unless another block comes, so neither is put off for long.
+// A calm ends by itself unless another block comes, and news waits no longer than that.
 
-// calmFor is how long a calm lasts after a block, and how long news may wait. It is shorter than [holdGossipFor].
+// calmFor is how long a calm lasts after a block and its pause. It is shorter than [holdGossipFor].
 const calmFor = 300 * time.Millisecond
 
-// noteBlock begins a calm if the block before came so recently that it cannot have needed gossip.
+// noteBlock begins a calm if the block has come so soon after the last one's pause that it cannot have needed gossip.
 func (r *reactor) noteBlock() {
-	now := time.Now()
-	if last := r.lastBlock.Swap(&now); last != nil && now.Sub(*last) < holdGossipFor {
-		r.calmSince.Store(&now)
+	next := time.Now().Add(r.pause())
+	if due := r.nextBlock.Swap(&next); due != nil && time.Since(*due) < holdGossipFor {
+		r.calmUntil.Store(new(next.Add(calmFor)))
 	}
 }
 
 // calmLeft returns for how long the calm lasts at least, which is not positive if there is none.
 func (r *reactor) calmLeft() time.Duration {
-	since := r.calmSince.Load()
-	if since == nil || !r.allLinked() {
+	until := r.calmUntil.Load()
+	if until == nil || !r.allLinked() {
 		return 0
 	}
-	return calmFor - time.Since(*since)
+	return time.Until(*until)
 }
 
 // AddPeer is for CometBFT, which starts its gossip to the peer.
@@ -48,7 +48,7 @@ type restingPeer struct {
 func (p restingPeer) IsRunning() bool {
 	state := p.Get(types.PeerStateKey).(*cmtconsensus.PeerState)
 	for left := p.reactor.calmLeft(); left > 0 && state.GetHeight() >= p.reactor.decided.Load() && p.Peer.IsRunning(); left = p.reactor.calmLeft() {
-		time.Sleep(left)
+		time.Sleep(min(left, calmFor))
 	}
 	return p.Peer.IsRunning()
 }
@@ -65,7 +65,7 @@ type newsroom struct {
 	reactor *reactor
 
 	mu    sync.Mutex
-	voted int64                   // the last height at which this member has pushed a vote
+	voted int64                   // the last height at which this member has pushed a prevote
 	step  *cmtproto.NewRoundStep  // not told yet, or nil
 	block *cmtproto.NewValidBlock // likewise
 	timer *time.Timer             // nil unless some news waits
@@ -83,7 +83,8 @@ func (n *newsroom) TryBroadcast(e p2p.Envelope) {
 func (n *newsroom) BroadcastAsync(e p2p.Envelope) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	mayWait := n.reactor.calmLeft() > 0
+	left := n.reactor.calmLeft()
+	mayWait := left > 0
 	switch m := e.Message.(type) {
 	case *cmtproto.NewRoundStep:
 		if n.step == nil || stepOf(m).after(stepOf(n.step)) {
@@ -99,10 +100,13 @@ func (n *newsroom) BroadcastAsync(e p2p.Envelope) {
 		n.Switcher.BroadcastAsync(e)
 		return
 	}
-	if !mayWait {
+	switch {
+	case !mayWait:
 		n.tell()
-	} else if n.timer == nil {
-		n.timer = time.AfterFunc(calmFor, func() {
+	case n.timer != nil:
+		n.timer.Reset(left)
+	default:
+		n.timer = time.AfterFunc(left, func() {
 			n.mu.Lock()
 			defer n.mu.Unlock()
 			n.tell()
@@ -114,12 +118,13 @@ func stepOf(m *cmtproto.NewRoundStep) position { return position{m.Height, m.Rou
 
 // beforeVote sends the news that waits with a prevote, so that the two share a packet. A peer must know this member's height to note its votes.
 func (n *newsroom) beforeVote(vote *types.Vote) {
+	if positionOf(vote).Step != prevoteStep {
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.voted = vote.Height
-	if positionOf(vote).Step == prevoteStep {
-		n.tell()
-	}
+	n.tell()
 }
 
 // tell needs the lock, and never waits.

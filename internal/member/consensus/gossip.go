@@ -46,7 +46,9 @@ type reactor struct {
 	decided   atomic.Int64           // the last block that this member has run
 	news      *newsroom              // set before consensus starts
 
-	lastBlock, calmSince atomic.Pointer[time.Time] // see calm.go
+	// These are for calm.go.
+	pause                func() time.Duration // the longest after a block
+	nextBlock, calmUntil atomic.Pointer[time.Time]
 
 	mu     sync.Mutex // held while early messages are handed over, so that later ones cannot pass them
 	height int64      // whose messages consensus takes now
@@ -56,13 +58,14 @@ type reactor struct {
 func (n *Node) wrapReactor(tamper Tamper) *reactor {
 	r := newReactor(n.inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
 	r.voters, r.conflicts, r.tamper = n.app.votersAt, &n.conflicts, tamper
+	r.pause = n.pacer.longestPause
 	r.first = n.consensus.GetState().InitialHeight
 	n.app.committed, n.reactor = r.committed, r
 	return r
 }
 
 func newReactor(inner p2p.Reactor, decided int64, allLinked func() bool) *reactor {
-	r := &reactor{Reactor: inner, allLinked: allLinked, height: decided + 1, early: map[p2p.ID][]p2p.Envelope{}}
+	r := &reactor{Reactor: inner, allLinked: allLinked, pause: func() time.Duration { return 0 }, height: decided + 1, early: map[p2p.ID][]p2p.Envelope{}}
 	r.decided.Store(decided)
 	return r
 }

@@ -104,6 +104,10 @@ func (n *Node) Ease(pause, others time.Duration) {
 	n.pacer.othersPause.Store(int64(others))
 }
 
+func (p *pacer) longestPause() time.Duration {
+	return max(p.shortest.TimeoutCommit, time.Duration(p.othersPause.Load()))
+}
+
 // SaysSilent records a member's own word on whether it proposes nothing for now. That lapses unless it is repeated.
 func (n *Node) SaysSilent(member *wire.Card, silent bool) {
 	if silent {

@@ -21,6 +21,7 @@ import (
 
 // alone is one real node of four at the first height. The test speaks for the other three, of whom the first proposes.
 type alone struct {
+	warnings lines
 	*ledgertest.Consortium
 	*Node
 	t       *testing.T
@@ -51,7 +52,7 @@ func (a *alone) start() {
 	signer := ledgertest.Must(OpenSigner(a.disk, key, a.Trust))
 	a.Node = ledgertest.Must(Start(Config{
 		DB: a.disk, Dir: a.t.TempDir(), Listen: "127.0.0.1:0", Key: key, Signer: signer, Trust: a.Trust,
-		Log: slog.New(slog.DiscardHandler), Now: time.Now, Fail: func(err error) { a.t.Error(err) },
+		Log: slog.New(slog.NewTextHandler(&a.warnings, &slog.HandlerOptions{Level: slog.LevelWarn})), Now: time.Now, Fail: func(err error) { a.t.Error(err) },
 	}, a.replica))
 }
 

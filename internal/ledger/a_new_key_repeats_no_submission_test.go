@@ -37,8 +37,11 @@ func TestATeamsNewKeyPaysForNoModelTwice(t *testing.T) {
 // S215, against promise 114. The hospital comes back while the team has no key.
 func TestATeamThatIsBackUnderANewKeyHasItsScoresMadeAgain(t *testing.T) {
 	s := newSplitStage("sepsis", "stroke")
-	numbers := slices.Concat(s.score(10), s.score(10))
+	numbers := slices.Concat(s.seal(10), s.seal(10))
 	s.Accept(renouncing(s.Consortium, "ada"))
+	for _, number := range numbers {
+		s.PretendToPublish(number)
+	}
 	s.comeBack(10)
 	s.settle()
 	for _, number := range numbers {

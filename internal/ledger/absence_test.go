@@ -10,12 +10,11 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// awayFromAScore returns a stage whose last hospital has just been left out of a score, and the time after which that one is gone.
+// awayFromAScore returns a stage whose last hospital has just been found absent from a score, and the time after which that one is gone.
 func awayFromAScore() (*stage, time.Duration) {
 	s := newStage(10, nil)
 	number := s.saveWithout(10, 9)
-	s.wait(time.Minute, s.sealed(number))
-	s.PretendToPublish(number)
+	s.wait(time.Minute, func() bool { return s.isAbsent(9, "sepsis/test") })
 	return s, time.Duration(form.PatienceMs(s.status(number).Spec)) * time.Millisecond
 }
 
@@ -62,6 +61,7 @@ func TestAHospitalThatHasRetiredAChallengeIsNotWaitedForAndIsGone(t *testing.T) 
 	if number := s.saveWithout(10, 9); !s.hasGone() || !s.sealed(number)() {
 		t.Errorf("it is gone: %t; a score goes on without it: %t", s.hasGone(), s.sealed(number)())
 	}
+	s.serve(nil, firstSeats(9)...)
 	say()
 	number := s.saveWithout(10, 9)
 	if s.hasGone() || s.sealed(number)() {

@@ -44,6 +44,9 @@ func (s *step) considerAmendment(a *wire.Amendment) (func(), error) {
 		s.reschedule(challenge, spec, a.Withdraw)
 		challenge.Spec, challenge.Amended = spec, append(challenge.Amended, s.now())
 		challenge.Closed, challenge.Withdrawn = a.Withdraw, a.Withdraw
+		if a.Withdraw {
+			s.noteClose(spec.Name)
+		}
 	}, nil
 }
 

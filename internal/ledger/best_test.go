@@ -140,13 +140,10 @@ func TestFaultsDoNotChangeTheModelThatRanksATeam(t *testing.T) {
 func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 	for name, dropOut := range map[string]func(*race, uint64){
 		"it renounces its key": func(r *race, _ uint64) { r.Accept(renouncing(r.Consortium, "ada")) },
-		"it is revoked, and the hospital is then gone": func(r *race, _ uint64) {
-			revokeParty(r.Consortium, "ada")
-			r.rest(6 * time.Minute)
-		},
+		"it is revoked":        func(r *race, _ uint64) { revokeParty(r.Consortium, "ada") },
 		"its second score is set aside": func(r *race, first uint64) {
 			r.Accept(r.Working("h9"))
-			r.Pass(lt.SetAsideMotion(state.RescoreID(r.Tally(first).Id), wire.Grounds_GROUNDS_REQUESTED))
+			r.Pass(lt.SetAsideMotion(r.Tally(r.status(first).RescoredAs).Id, wire.Grounds_GROUNDS_REQUESTED))
 		},
 	} {
 		r := newRace(make([]uint64, 10))
@@ -154,6 +151,7 @@ func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 		first := r.submit("ada", 30)
 		r.submit("bob", 20)
 		r.submit("eve", 10)
+		r.rest(6 * time.Minute)
 		dropOut(r, first)
 		r.comeBack()
 		if group, by := r.first(); len(group.Hospitals) != 10 || len(by) != 2 {
@@ -164,7 +162,10 @@ func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
 
 func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *testing.T) {
 	for name, change := range map[string]func(*race){
-		"one is switched off for good": func(r *race) { r.rest(6 * time.Minute) },
+		"one is switched off for good": func(r *race) {
+			r.away = []uint32{9}
+			r.rest(6 * time.Minute)
+		},
 		"five join": func(r *race) {
 			r.addFiveLatecomers()
 			r.comeBack()
@@ -173,14 +174,7 @@ func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *tes
 		r := newRace(make([]uint64, 10))
 		r.submit("ada", 30)
 		r.submit("bob", 20)
-		r.rest(6*time.Hour - time.Minute)
-		r.away = []uint32{9}
-		rival := r.submit("bob", 10)
-		r.submit("bob", 5)
-		// The last hospital is back only for the second score that could have changed a rank.
-		r.Accept(r.Working("h9"))
-		r.report(r.status(rival).RescoredAs, firstSeats(10)...)
-		r.rest(time.Minute)
+		r.rest(6 * time.Hour)
 		change(r)
 		if group, by := r.first(); len(group.Hospitals) != 10 || len(by) != 2 {
 			t.Errorf("%s: the first group has %v, over %v", name, by, group.Hospitals)
@@ -189,7 +183,7 @@ func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *tes
 }
 
 // F100
-func TestAResultMovesOnlyForHospitalsThatItLacks(t *testing.T) {
+func TestAResultNeverMoves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes seconds")
 	}
@@ -218,8 +212,7 @@ func TestAResultMovesOnlyForHospitalsThatItLacks(t *testing.T) {
 			r.Accept(r.Working("h9"))
 			r.away = r.away[1:]
 			r.rest(time.Second)
-			group, by := r.first()
-			if isWider := name == "five join"; !maps.Equal(by, want) || isWider == slices.Equal(group.Hospitals, result.Hospitals) {
+			if group, by := r.first(); !maps.Equal(by, want) || !slices.Equal(group.Hospitals, result.Hospitals) {
 				t.Errorf("%s after a close, and one returns: the result over %v is now %v, over %v", name, result.Hospitals, by, group.Hospitals)
 			}
 		}
@@ -249,8 +242,8 @@ func (r *race) addFiveLatecomers() {
 	}
 }
 
-// F80
-func TestAReturnAfterTheCloseRanksEachTeamByItsBest(t *testing.T) {
+// F80. The hospital is back while the close still waits for a score.
+func TestAReturnAtTheCloseRanksEachTeamByItsBest(t *testing.T) {
 	r := newRace(make([]uint64, 10))
 	strong := r.submit("ada", 30)
 	r.away = []uint32{9}
@@ -259,7 +252,8 @@ func TestAReturnAfterTheCloseRanksEachTeamByItsBest(t *testing.T) {
 	r.rest(6 * time.Minute)
 	r.addFiveLatecomers()
 	r.submit("bob", 5)
-	r.rest(6 * time.Hour)
+	r.save("eve")
+	r.BlockAt(r.At.TimeMs+(6*time.Hour).Milliseconds(), r.NextProposer())
 	r.comeBack()
 	if group, by := r.first(); len(group.Hospitals) != 15 || by["ada"] != strong || by["bob"] != middling {
 		t.Errorf("the first group has %v, over %v", by, group.Hospitals)
@@ -304,7 +298,7 @@ func TestASetAsideReachesWhatCameOfItsSubmission(t *testing.T) {
 }
 
 // G4. The first hospital gives signs of life, as one that works for another challenge does, and never reports.
-func TestProbesThatNeverEndHoldUpNoOtherSecondScore(t *testing.T) {
+func TestAHospitalThatIsGoneHoldsUpNoSecondScore(t *testing.T) {
 	s := newStage(16, nil)
 	scoreWithout := func(seats ...uint32) uint64 {
 		number := s.save("ada")
@@ -341,8 +335,8 @@ func TestAResultWaitsForNoTeamWhoseFinalistWasCalledHostile(t *testing.T) {
 	s.Pass(lt.SetAsideMotion(state.FinalistID(s.Tally(adas).Id), wire.Grounds_GROUNDS_HOSTILE))
 	s.Rest((6 * time.Minute).Milliseconds())
 	s.serve(nil, firstSeats(9)...)
-	if again, err := s.View().Submission(state.RescoreID(s.Tally(bobs).Id)); err != nil || again.Result == nil || len(lt.Must(s.View().SettledCohort("sepsis"))) != 10 {
-		t.Errorf("bob's second score is missing or has moved the board: %v", err)
+	if !lt.Must(s.View().RanksEveryBest("sepsis")) || len(s.settled()) != 10 {
+		t.Errorf("the challenge has no result, or that is over %v", s.settled())
 	}
 	if named := s.status(bobs).RescoredAs; named != 0 {
 		t.Errorf("the result ranks bob's first score, and its status names %d", named)

@@ -49,7 +49,7 @@ func TestOneTeamsFailingModelsDoNotHoldUpOtherTeamsSecondScores(t *testing.T) {
 		s.wait(time.Second, nil)
 	}
 	wantScoredAgain(failing)
-	if queues := lt.Must(s.View().Agenda()).Rescoring; len(queues) > 0 {
+	if queues := s.queuedTeams(); len(queues) > 0 {
 		t.Errorf("the queues are %v", queues)
 	}
 }

@@ -49,8 +49,8 @@ func (s *scenario) run(text string) {
 	case "status": // TALLY
 		status := ledgertest.Must(s.View().Status(s.Tally(number(w[1]))))
 		s.print("%s", strings.TrimRight(fmt.Sprintf("%s; %s; %s", status.Stage, status.WaitsFor, status.Held), "; "))
-		if status.RescoreDue || status.RescoredAs != 0 {
-			s.print("due to be scored again: %t; as tally %d", status.RescoreDue, status.RescoredAs)
+		if status.Unranked != "" {
+			s.print("%s: %s", status.Standing, status.Unranked)
 		}
 	case "download": // CHALLENGE
 		file, err := ledger.JoinSample(ledgertest.Must(s.View().Challenge(w[1])).Spec, s.View().SamplePart)

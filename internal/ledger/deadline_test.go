@@ -43,8 +43,15 @@ func (s *stage) hasMissed(seat uint32) bool {
 	return ledger.DutyOn(lt.Must(s.View().Hospital(lt.HospitalName(seat))), "sepsis/test").Missed
 }
 
+// withSmallHospitals has 20, of which the last five hold so little that a score does not wait for them to return.
+func withSmallHospitals() *stage {
+	s := &stage{Consortium: lt.New(4)}
+	s.Launch(s.Spec("sepsis"), slices.Concat(equalSets(15, 100), equalSets(5, 20)), "ada", "bob")
+	return s
+}
+
 func TestAHospitalWhoseReportsDoNotComeCostsSecondsOnce(t *testing.T) {
-	s := newStage(20, nil)
+	s := withSmallHospitals()
 	first := s.saveWithout(20, 19)
 	if waited := s.withhold(first, 19, first, nil); waited < 4*time.Second || waited > 5*time.Second {
 		t.Fatalf("the score waited %v", waited)
@@ -66,6 +73,9 @@ func TestAHospitalWhoseReportsDoNotComeCostsSecondsOnce(t *testing.T) {
 func TestAHospitalThatDeliversOnlyOtherReportsCostsSeconds(t *testing.T) {
 	for hospitals, mostMs := range map[uint32]int64{20: 8_000, 10: 68_000} {
 		s, seat := newStage(int(hospitals), nil), hospitals-1
+		if hospitals == 20 {
+			s = withSmallHospitals()
+		}
 		first, began := s.saveWithout(hospitals, seat), s.At.TimeMs
 		for block := 0; !s.sealed(first)(); block++ {
 			if s.At.TimeMs-began > mostMs {

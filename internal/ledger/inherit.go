@@ -48,11 +48,8 @@ func (s *step) inheritHistories() {
 			s.exclude(name, in)
 		}
 		for _, name := range slices.DeleteFunc(sharers, s.isFinal) {
-			s.formCell(name)
+			s.placeWaiting(name)
 			s.askAgain(name)
-			if state.Standings.Get(s.View, name) != nil {
-				add(&s.rollsDue, name)
-			}
 		}
 	}
 }

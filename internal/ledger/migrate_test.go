@@ -236,7 +236,7 @@ func TestOneMemberCannotGiveTheMeritOfATallyThatWasHalfPublished(t *testing.T) {
 		d.Merit = map[bool]int64{true: 1000, false: 7}[member == 3]
 		return s.Vouch(member, &wire.Vouch{Decryptions: []*wire.Decryption{d}})
 	})...)
-	if best := lt.Must(s.View().TeamNamed("bob")).Bests; len(best) != 1 || best[0].Merit != 7 {
+	if best := state.Contenders.Get(s.View(), "sepsis/test/bob").GetBests(); len(best) != 1 || best[0].Best.Merit != 7 {
 		t.Errorf("bob's best is %v", best)
 	}
 }
@@ -321,7 +321,8 @@ func TestABoardThatAnEarlierVersionLeftSplitIsMended(t *testing.T) {
 	fromEachVersion(t, 1, "split", func(t *testing.T, s *stage) {
 		const before, during = 1, 2
 		s.Migrate().StateMerits(earlierIsBetter)
-		s.Block()
+		s.serve(nil, firstSeats(9)...)
+		s.wait(15*time.Second, nil)
 		s.Rest(7 * time.Hour.Milliseconds())
 		s.serve(nil, firstSeats(9)...)
 		if again := s.status(before).RescoredAs; again == 0 || !slices.Equal(s.Tally(again).GetSeal().GetCohort(), s.Tally(during).Seal.Cohort) || len(s.settled()) != 5 {

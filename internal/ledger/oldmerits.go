@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -64,20 +63,13 @@ func (s *step) stateMerits(member uint32, word *wire.Merits) error {
 	}
 	for i, t := range due {
 		old.Left--
-		switch {
-		case t == nil || form.IsPair(t):
-		case t.Result.At.Height < old.SwitchHeight:
-			s.noteMerit(t, s.medianWord(old, i))
-		default: // its merit came with its decryption, perhaps after some of these words
-			s.reviewBest(t)
+		if t != nil && t.Result.At.Height < old.SwitchHeight { // a later one's merit came with its decryption
+			s.noteMerit(state.Contenders.Edit(s.View, state.PairID(t.Panel, t.Team)), t, s.medianWord(old, i))
 		}
 	}
 	old.Members, old.Words = nil, nil
 	if old.Left == 0 {
 		state.OldScores.Remove(s.View, state.Only)
-		for _, name := range state.Directories.Must(s.View, state.Only).Challenges {
-			s.reviewRanked(state.Standings.Edit(s.View, form.TestPanel(name)))
-		}
 	}
 	return nil
 }

@@ -9,12 +9,21 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func shortTimers(spec *wire.ChallengeSpec) {
 	spec.SilenceMs, spec.StallMs, spec.PatienceMs = 4000, 4000, 20_000
 }
+
+// shortLeases leaves the patience long.
+func shortLeases(spec *wire.ChallengeSpec) {
+	spec.SilenceMs, spec.StallMs, spec.PatienceMs = 4000, 4000, 0
+}
+
+// queuedTeams returns those that have a second score which has yet to begin.
+func (s *stage) queuedTeams() []string { return state.Turns.Get(s.View(), "sepsis/test").GetQueue() }
 
 // isAtRest reports whether an empty block would change nothing, so that real members would make none.
 func (s *stage) isAtRest() bool { return bytes.Equal(s.At.Root, s.Clone().Block().Checkpoint.Root) }
@@ -69,7 +78,7 @@ func TestAModelThatKHospitalsHaveNotFinishedSplitsNoCell(t *testing.T) {
 // Every hospital is honest. All but the last team send models that fail at one of them, while that is away.
 func TestNoNumberOfTeamsWithFailingModelsHoldsUpAnothersSecondScores(t *testing.T) {
 	for _, hostile := range []int{2, 12} {
-		s := newStage(10, shortTimers)
+		s := newStage(10, shortLeases)
 		var failing, sound []uint64
 		for i := range hostile {
 			team := fmt.Sprint("team", i)
@@ -112,7 +121,7 @@ func TestNoNumberOfTeamsWithFailingModelsHoldsUpAnothersSecondScores(t *testing.
 			t.Errorf("beside %d teams whose models fail, %v have no second score", hostile, left)
 		}
 		settle(nil) // the claims may have been lies, so those teams have lost nothing
-		if left, queues := without(failing), lt.Must(s.View().Agenda()).Rescoring; len(left)+len(queues) > 0 {
+		if left, queues := without(failing), s.queuedTeams(); len(left)+len(queues) > 0 {
 			t.Errorf("%v have no second score, and the queues are %v", left, queues)
 		}
 	}

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestOpenClaimsCostABlockNoMoreThanThePanelIsWide(t *testing.T) {
 
 // Every hospital is honest. Each of 550 teams sends one model that fails at one of them, while that is away.
 func TestOver500TeamsWithFailingModelsHoldUpNoOthersSecondScore(t *testing.T) {
-	s := newStage(10, shortTimers)
+	s := newStage(10, shortLeases)
 	for batch := range 11 {
 		var invitations [][]byte
 		offers := &wire.Vouch{ClockMs: s.At.TimeMs}
@@ -67,7 +68,9 @@ func TestOver500TeamsWithFailingModelsHoldUpNoOthersSecondScore(t *testing.T) {
 			break
 		}
 		countReports(s.Consortium, firstSeats(9), due...)
-		s.claim(9, due...)
+		for some := range slices.Chunk(due, ledger.MaxClaims) {
+			s.claim(9, some...)
+		}
 	}
 	if again := s.status(sound).RescoredAs; again == 0 || len(s.Tally(again).GetSeal().GetCohort()) != 10 {
 		t.Errorf("every hospital is back, and a sound model has no second score behind %d that are collecting", len(lt.Must(s.View().Agenda()).Collecting))

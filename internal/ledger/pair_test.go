@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -84,7 +85,7 @@ func TestAPairIsNeverItsTeamsBest(t *testing.T) {
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	c.Accept(c.Vouches(c.Quorum(), madeUpReports(model+1, 5))...)
 	c.PretendToPublish(model + 1)
-	if bests := lt.Must(c.View().Team(c.Key("ada").Public())).Bests; len(bests) != 1 || bests[0].Tally != model {
+	if bests := state.Contenders.Get(c.View(), form.TestPanel(spec.Name)+"/ada").GetBests(); len(bests) != 1 || bests[0].Best.Tally != model {
 		t.Errorf("the team's best is %v", bests)
 	}
 }

@@ -55,15 +55,15 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 	}
 	if len(claim.Members) >= s.quorum {
 		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: decryption.Sharing, Coin: claim.Coin}
+		if s.takesMerit(t) {
+			s.noteScore(t, progress, median(claim.Merits))
+		}
 		s.endProgress(t.Number, progress)
 		remove(&s.agenda.Decrypting, t.Number)
 		if job := s.JobOf(t); job != nil {
 			s.finishRound(job, t)
 		} else {
 			s.addRow(t)
-		}
-		if s.takesMerit(t) {
-			s.noteMerit(t, median(claim.Merits))
 		}
 	}
 	return true

@@ -45,6 +45,8 @@ func (v *View) answer(query *wire.Query) (err error) {
 		state.Keys.Get(v, state.NumberID(state.Rosters.Must(v, state.Only).KeyEpoch))
 	case *wire.Query_Challenge:
 		err = v.readChallenge(about.Challenge)
+	case *wire.Query_Base:
+		state.EpochBases.Get(v, state.PairID(form.TestPanel(about.Base.GetChallenge()), state.NumberID(about.Base.GetEpoch())))
 	case *wire.Query_SamplePart:
 		_, err = v.SamplePart(about.SamplePart.GetChallenge(), about.SamplePart.GetIndex())
 	case *wire.Query_Hospital:
@@ -98,8 +100,7 @@ func (v *View) readChallenge(name string) error {
 	}
 	v.readPanel(form.TestPanel(name))
 	state.Boards.Get(v, name)
-	state.Standings.Get(v, form.TestPanel(name))
-	state.OldScores.Get(v, state.Only)
+	state.Epochs.Get(v, form.TestPanel(name))
 	state.Accounts.Get(v, form.TestPanel(name))
 	if _, err := v.Suspension(name); err != nil {
 		return err

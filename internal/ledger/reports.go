@@ -16,6 +16,7 @@ func (s *step) collect(t *wire.Tally) {
 	s.stirredTallies[t.Number] = true
 	if t.Entered == 0 { // a final asks for all of its own together
 		s.ask(t)
+		s.awaitsBase(t.Panel) // which is then known by the time that the reports are in
 	}
 }
 

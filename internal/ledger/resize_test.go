@@ -170,6 +170,7 @@ func TestATimerThatHasExpiredByTheNewRostersCountSeals(t *testing.T) {
 		t.Fatal("two proposers of seven have found a hospital absent")
 	}
 	handOver()
+	runFor(c, 50_000) // for its return
 	if c.Tally(number).Seal == nil {
 		t.Error("the hospital is absent among four, and its timer has stopped, but the tally waits")
 	}

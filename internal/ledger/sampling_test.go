@@ -212,36 +212,26 @@ func TestNoLiarDecidesWhetherAReportLacksItsCoin(t *testing.T) {
 	}
 }
 
-func TestALiarOwesASecondScoreOnlyIfItCanDoWithoutItsCoin(t *testing.T) {
-	for room, wantOwed := range map[uint32]bool{1000: true, 999: false} {
-		c := ledgertest.New(4)
-		c.Launch(samplingSpec(c, "sepsis", 300), slices.Repeat([]uint64{1000}, 10), "ada")
-		reportAllButOne := func(number uint64) {
-			for seat := range uint32(9) {
-				c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: seat, Hash: wire.Hash(nil)}}})...)
-			}
-		}
-		first := offer(c, c.Quorum(), "sepsis", "a", roomFor(room)).Number
-		reportAllButOne(first)
-		for c.Tally(first).Seal == nil {
-			c.BlockAt(c.At.TimeMs+500, c.NextProposer())
-		}
-		c.PretendToPublish(first)
-		c.Accept(c.Working("h9"))
-		reportAllButOne(first + 1)
-		// A false report uses up no coin, and a second commitment does.
-		c.Accept(c.Vouches(c.Quorum()[:2], &wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: first + 1, Seat: 9, Hash: wire.Hash(nil)}}})...)
-		if duty := ledgertest.Must(c.View().Hospital("h9")).Duties[0]; !duty.Barred || !slices.Contains(duty.Owed, first+1) {
-			t.Errorf("after a false report, the liar's duty is %v", duty)
-		}
-		form := ledgertest.Must(c.View().Form(c.Tally(first+1), "h9"))
-		two := &wire.TwoCommitments{First: form.Commit(c.Key("h9"), wire.Hash([]byte("a"))), Second: form.Commit(c.Key("h9"), wire.Hash([]byte("b")))}
-		c.Accept(c.Entry(ledgertest.MemberName(1), &wire.Entry{Step: &wire.Entry_TwoCommitments{TwoCommitments: two}}))
-		if status := ledgertest.Must(c.View().Status(c.Tally(first + 1))); (status.Stage == ledger.Dropped) == wantOwed {
-			t.Errorf("with room for %d of the liar's 1000 records, the second score is %s", room, status.Stage)
-		}
-		if duty := ledgertest.Must(c.View().Hospital("h9")).Duties[0]; !duty.Barred || slices.Contains(duty.Owed, first+1) != wantOwed {
-			t.Errorf("with room for %d of its 1000 records, the liar's duty is %v", room, duty)
-		}
+// Its proof of every record would not fit, so without its coin it can never report. It is then gone, like any that keeps a second score waiting.
+func TestALiarThatHasUsedUpItsCoinCostsNoModelItsRank(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Launch(samplingSpec(c, "sepsis", 300), slices.Repeat([]uint64{1000}, 10), "ada")
+	first := offer(c, c.Quorum(), "sepsis", "a", roomFor(999)).Number
+	countReports(c, firstSeats(9), first)
+	runFor(c, 52_000)
+	c.PretendToPublish(first)
+	c.Accept(c.Working("h9"))
+	countReports(c, firstSeats(9), first+1)
+	// A false report uses up no coin, and a second commitment does.
+	c.Accept(c.Vouches(c.Quorum()[:2], &wire.Vouch{FalseReports: []*wire.ReportRef{{Tally: first + 1, Seat: 9, Hash: wire.Hash(nil)}}})...)
+	if duty := ledgertest.Must(c.View().Hospital("h9")).Duties[0]; !duty.Barred || !slices.Contains(duty.Owed, first+1) {
+		t.Errorf("after a false report, the liar's duty is %v", duty)
+	}
+	form := ledgertest.Must(c.View().Form(c.Tally(first+1), "h9"))
+	two := &wire.TwoCommitments{First: form.Commit(c.Key("h9"), wire.Hash([]byte("a"))), Second: form.Commit(c.Key("h9"), wire.Hash([]byte("b")))}
+	c.Accept(c.Entry(ledgertest.MemberName(1), &wire.Entry{Step: &wire.Entry_TwoCommitments{TwoCommitments: two}}))
+	c.Rest(int64(form.Spec.PatienceMs))
+	if status := ledgertest.Must(c.View().Status(c.Tally(first))); status.Standing != ledger.Ranked {
+		t.Errorf("after the patience, %s", status.Unranked)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -39,7 +40,16 @@ func newSplitStageWith(small []uint64, challenges ...string) splitStage {
 }
 
 // score has a new model scored in each challenge, while some hospitals are away. Their reports come in the same block.
-func (s splitStage) score(away ...uint32) (numbers []uint64) {
+func (s splitStage) score(away ...uint32) []uint64 {
+	numbers := s.seal(away...)
+	for _, number := range numbers {
+		s.PretendToPublish(number)
+	}
+	return numbers
+}
+
+// seal is score without the publication.
+func (s splitStage) seal(away ...uint32) (numbers []uint64) {
 	s.models++
 	for _, name := range s.challenges {
 		numbers = append(numbers, s.Save("ada", name, fmt.Sprint("model ", s.models)))
@@ -47,7 +57,6 @@ func (s splitStage) score(away ...uint32) (numbers []uint64) {
 	s.reportOnAll(away...)
 	for _, number := range numbers {
 		s.wait(time.Minute, s.sealed(number))
-		s.PretendToPublish(number)
 	}
 	return numbers
 }
@@ -136,7 +145,7 @@ func TestScoresAroundARevocationAreRankedWithLaterOnes(t *testing.T) {
 	}
 }
 
-func TestSearchesAfterARevocationAreRationedAndHoldNoFirstScore(t *testing.T) {
+func TestSearchesAfterARevocationAreRationed(t *testing.T) {
 	s := newSplitStage("sepsis", "stroke", "falls")
 	patches := func() (n int) {
 		for _, name := range s.challenges {
@@ -149,20 +158,21 @@ func TestSearchesAfterARevocationAreRationedAndHoldNoFirstScore(t *testing.T) {
 	if patches() != 0 {
 		t.Errorf("%d patches were made before any score needed one", patches())
 	}
+	offers := &wire.Vouch{ClockMs: s.At.TimeMs}
 	for _, name := range s.challenges {
-		s.Save("ada", name, "the next model")
+		offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: s.Submission("ada", name, "the next model", ledger.Day(s.At.TimeMs))})
 	}
-	s.reportOnAll()
-	if agenda := lt.Must(s.View().Agenda()); patches() != 1 || len(agenda.Decrypting) != 3 {
-		t.Fatalf("one block made %d patches and %d seals", patches(), len(agenda.Decrypting))
+	s.Accept(s.Vouches(s.Quorum(), offers)...)
+	if patches() != 1 {
+		t.Fatalf("one block made %d patches", patches())
 	}
 	s.BlockAt(s.At.TimeMs, s.NextProposer())
 	if patches() != 1 {
 		t.Errorf("there are %d patches before the pause has ended", patches())
 	}
 	s.settle()
-	if patches() != 3 {
-		t.Errorf("the ledger came to rest with %d patches", patches())
+	if agenda := lt.Must(s.View().Agenda()); patches() != 3 || len(agenda.Collecting) > 0 {
+		t.Errorf("the ledger came to rest with %d patches, and %v are collecting", patches(), agenda.Collecting)
 	}
 }
 

@@ -55,7 +55,7 @@ func TestARunThatAnotherChallengeAllowsCostsNoHospitalItsPlaceInAScore(t *testin
 	}
 
 	s, _, queued = queueBehindAnotherChallenge()
-	s.wait(ownStall, s.sealed(queued))
+	s.wait(ownStall*3/2, s.sealed(queued)) // its silence, and the wait for its return
 	if !s.sealed(queued)() {
 		t.Error("a hospital that is silent is waited for")
 	}

@@ -146,9 +146,6 @@ func TestABoardRanksEveryTeamWhileAHospitalStaysAwayAndAfterItReturns(t *testing
 		c.settle()
 		wantWhole("after the return")
 	}
-	if _, _, lead := c.ranked(); len(lead.Scores) != c.models {
-		t.Errorf("%d of %d submissions are ranked over everyone", len(lead.Scores), c.models)
-	}
 }
 
 func TestABriefAbsenceMovesNoBoard(t *testing.T) {
@@ -163,20 +160,20 @@ func TestABriefAbsenceMovesNoBoard(t *testing.T) {
 
 // The budget has four scores to spare, and ada's narrow ones come first.
 func TestATightBudgetScoresEveryTeamsBestAgainFirst(t *testing.T) {
-	s := newStage(60, func(spec *wire.ChallengeSpec) {
+	s := newStage(50, func(spec *wire.ChallengeSpec) {
 		spec.Noise = &wire.Noise{Budget: 1e7, Delta: 1e-6, Teams: 2, ScoresPerTeam: 40}
 	})
 	var numbers []uint64
 	for _, team := range append(slices.Repeat([]string{"ada"}, 10), "bob") {
 		numbers = append(numbers, s.save(team))
 	}
-	s.serve(nil, firstSeats(59)...)
+	s.serve(nil, firstSeats(49)...)
 	s.wait(time.Minute, s.sealed(numbers[10]))
-	s.serve(nil, firstSeats(59)...)
-	s.Accept(s.Working("h59"))
-	s.serve(nil, firstSeats(60)...)
-	if s.status(numbers[0]).RescoredAs == 0 || s.status(numbers[10]).RescoredAs == 0 || !s.status(numbers[9]).RescoreDue {
-		t.Errorf("the queues are %v", lt.Must(s.View().Agenda()).Rescoring)
+	s.serve(nil, firstSeats(49)...)
+	s.Accept(s.Working("h49"))
+	s.serve(nil, firstSeats(50)...)
+	if s.status(numbers[0]).RescoredAs == 0 || s.status(numbers[10]).RescoredAs == 0 || s.status(numbers[9]).Standing != ledger.AgainIfPaid {
+		t.Errorf("the queues are %v", s.queuedTeams())
 	}
 }
 

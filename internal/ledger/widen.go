@@ -53,6 +53,9 @@ func (s *step) narrow(t *wire.Tally, hospitals int) (narrowed bool) {
 func (s *step) forgetReports(t *wire.Tally) {
 	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	progress.Candidates, progress.Held = nil, false
+	if t.Rescores != 0 { // no hospital has kept it waiting so far
+		progress.ExcusedMs = s.At().TimeMs - t.Saved.TimeMs
+	}
 	// No member would judge their evidence now. Lies that are on record stay there.
 	progress.Accusations = slices.DeleteFunc(progress.Accusations, func(a *wire.Accusation) bool { return !isOnRecord(a, s.faulty) })
 	s.agenda.Disputes = slices.DeleteFunc(s.agenda.Disputes, func(d *wire.Dispute) bool { return d.Tally == t.Number })

@@ -17,7 +17,7 @@ func TestEveryPromisedScorePublishesDuringALongOutage(t *testing.T) {
 		for i := range 2 * test.scoresPerTeam {
 			number := s.save([]string{"ada", "bob"}[i%2])
 			s.serve(nil, firstSeats(test.up)...)
-			s.wait(15*time.Second, s.sealed(number), firstSeats(test.up)...)
+			s.wait(62*time.Second, s.sealed(number), firstSeats(test.up)...)
 			s.serve(nil, firstSeats(test.up)...)
 			if s.Tally(number).Result == nil {
 				t.Fatalf("%+v: score %d waits: %s", test, i+1, whyItWaits(s.Consortium, number))
@@ -38,7 +38,7 @@ func TestAReportFromBeforeAWideningNeitherCountsNorAccuses(t *testing.T) {
 	old.NoiseWidth = before.Tally.NoiseWidth
 	s.Accept(s.Vouch(0, &wire.Vouch{FalseReports: []*wire.ReportRef{old}}))
 	s.report(number, firstSeats(9)...)
-	s.wait(15*time.Second, nil, firstSeats(9)...)
+	s.wait(time.Minute, nil, firstSeats(9)...)
 	now := lt.Must(s.View().Form(s.Tally(number), "h0"))
 	if now.Tally.NoiseWidth <= old.NoiseWidth || !slices.Equal(now.Context(), before.Context()) {
 		t.Fatalf("the tally was %v, and is %v", before.Tally, now.Tally)

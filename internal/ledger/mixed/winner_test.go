@@ -65,13 +65,25 @@ func (w *world) bestsBy(panel string, merit func(first *wire.Tally) int64) map[s
 	return bests
 }
 
-// bests returns each team's best as if every hospital that can be in a sum had been in each.
-func (w *world) bests(panel string) map[string]*wire.Tally {
+// bests returns each team's best as if every hospital that can be in a sum had been in each. Where models suit some hospitals, the best depends
+// on the base, and only one model is carried to a new one. It is then the best on the board's base of those that were scored since that began.
+func (w *world) bests(name string) map[string]*wire.Tally {
 	var everyone []uint32
-	for _, cell := range lt.Must(w.view.Panel(panel)).Cells {
+	for _, cell := range lt.Must(w.view.Panel(name)).Cells {
 		everyone = append(everyone, cell.Seats...)
 	}
-	return w.bestsBy(panel, func(first *wire.Tally) int64 { return w.meritOver(first, everyone) })
+	if !w.specialists {
+		return w.bestsBy(name, func(first *wire.Tally) int64 { return w.meritOver(first, everyone) })
+	}
+	base := lt.Must(w.view.EpochsOf(form.ChallengeOf(name))).GetRanked()
+	return w.bestsBy(name, func(first *wire.Tally) int64 {
+		if !slices.ContainsFunc(w.scoresOn(name), func(t *wire.Tally) bool {
+			return t.Result != nil && cmp.Or(t.Rescores, t.Number) == first.Number && (t.Seal.At.Height > base.Began.Height || slices.Equal(t.Seal.Cohort, base.Seats))
+		}) {
+			return 0
+		}
+		return w.meritOver(first, base.Seats)
+	})
 }
 
 // boardOf returns what a reader makes of a challenge's rows, with merits for accuracies. Pairs have no rank, and are left out.

@@ -2,12 +2,24 @@ package state
 
 import (
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
+
+// CheckMigrated refuses whatever is asked of the state of earlier rules.
+func CheckMigrated(at *wire.Checkpoint) error {
+	if at.GetRules() < version.Rules {
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "this consortium is being upgraded to version %d of the rules; send this again when its members have finished", version.Rules)
+	}
+	return nil
+}
 
 // EpochsOf returns where the ranking of a challenge's leaderboard stands. It is nil until the challenge has a base.
 func (v *View) EpochsOf(challenge string) (_ *wire.Epochs, err error) {
 	defer Catch(&err)
+	if err := CheckMigrated(v.At()); err != nil {
+		return nil, err
+	}
 	return Epochs.Get(v, form.TestPanel(challenge)), nil
 }
 

@@ -43,11 +43,8 @@ var (
 	Tallies          = newTable[wire.Tally]("tally/")             // by number
 	Progresses       = newTable[wire.Progress]("progress/")       // by the tally's number
 	Commitments      = newTable[wire.Commitments]("commitments/") // by the tally's number
-	Queued           = newTable[wire.Queued]("queued/")           // by the tally's number
-	QueuedBest       = newTable[wire.Queued]("queued-best/")      // likewise
-	QueuedProbes     = newTable[wire.Queued]("queued-probe/")     // likewise
-	CohortBests      = newTable[wire.CohortBests]("bests/")       // by panel and team
-	Standings        = newTable[wire.StandingCohort]("standing/") // by panel
+	Contenders       = newTable[wire.Contender]("bests/")         // by panel and team
+	Turns            = newTable[wire.Turns]("turns/")             // by panel
 	Epochs           = newTable[wire.Epochs]("epochs/")           // by panel
 	EpochBases       = newTable[wire.Base]("epoch/")              // by panel and epoch
 	Jobs             = newTable[wire.Job]("job/")                 // by id
@@ -61,6 +58,12 @@ var (
 
 	Features        = newTable[wire.FeatureCommitments]("features/") // by panel and hospital
 	SharedHistories = newTable[wire.Panel]("history/")               // by the first challenge's panel
+
+	// Only the migration reads these, and it empties them.
+	Standings    = newTable[wire.StandingCohort]("standing/") // by panel
+	Queued       = newTable[wire.Queued]("queued/")           // by the tally's number
+	QueuedBest   = newTable[wire.Queued]("queued-best/")      // likewise
+	QueuedProbes = newTable[wire.Queued]("queued-probe/")     // likewise
 )
 
 // IsProgress reports whether a record's key is that of the vouching on a tally. Such a record changes

@@ -13,7 +13,7 @@ func SubmissionID(consortium, teamKey []byte, submission *wire.Submission) []byt
 }
 
 // MaxRescores bounds the tallies that score one submission again, dropped ones included.
-const MaxRescores = 32
+const MaxRescores = 128
 
 // RescoreID is the id of the first tally that scores a submission again. Given the id of such a tally, it is that of the next.
 func RescoreID(previous []byte) []byte { return wire.Digest("rescore", previous) }
@@ -101,7 +101,7 @@ func WhyGivenUp(t *wire.Tally) string {
 	if t.Entered != 0 {
 		return WhyNeverRanked
 	}
-	return "it could no longer cover more records than the first score, which stands"
+	return "the ranking no longer needed it, or its model is not proved and a hospital could not finish it; the first score stands"
 }
 
 // WhyNeverRanked is [WhyGivenUp] for a finalist.

@@ -23,15 +23,14 @@ type submission struct {
 	// These are set once it is published.
 	Score   *score.Score
 	Ranking estimate
-	spare   ledger.Spare
 }
 
 // AwaitsRescore reports whether a second score is due, and may yet be paid for.
-func (s *submission) AwaitsRescore() bool { return s.RescoreDue && s.spare != ledger.SpareNever }
+func (s *submission) AwaitsRescore() bool { return s.RescoreDue || s.LacksSpare() }
 
 // LacksSpare reports whether the budget cannot pay for that now, and IsUnaffordable whether it never will.
-func (s *submission) LacksSpare() bool     { return s.spare == ledger.SpareLater }
-func (s *submission) IsUnaffordable() bool { return s.spare == ledger.SpareNever }
+func (s *submission) LacksSpare() bool     { return s.Standing == ledger.AgainIfPaid }
+func (s *submission) IsUnaffordable() bool { return s.Standing == ledger.Unranked }
 
 func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	t, err := v.Tally(number)
@@ -45,10 +44,6 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	s.Status, err = v.Status(t)
 	if err != nil || s.Stage != ledger.Published {
 		return s, err
-	}
-	s.spare, err = v.SpareFor(s.Status)
-	if err != nil {
-		return nil, err
 	}
 	row, err := state.RowOf(t)
 	if err != nil {

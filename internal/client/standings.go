@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -44,6 +45,10 @@ func (c *Client) standings(ctx context.Context, view *ledger.View, challenge str
 	if err != nil {
 		return nil, err
 	}
+	base, err := board.BaseOf(view.View, challenge)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, standingsTimeout)
 	defer cancel()
 	get := func(withRows bool) func(context.Context, *member) (*wire.Standings, error) {
@@ -57,6 +62,9 @@ func (c *Client) standings(ctx context.Context, view *ledger.View, challenge str
 		return nil, err
 	}
 	ranking := agreed[0].Ranking
+	if ranking.GetEpoch() != base.Epoch {
+		return nil, errors.New("the board has just moved to another base")
+	}
 	return ask(ctx, c, &c.downloads, get(true), func(answer *wire.Standings) (*board.Board, error) {
 		at, state, err := c.checkpoints.Fresh(answer.Rows)
 		if err != nil {
@@ -73,7 +81,7 @@ func (c *Client) standings(ctx context.Context, view *ledger.View, challenge str
 			}
 			scores = append(scores, s)
 		}
-		top := board.FromRanking(admitted.Spec, ranking, scores)
+		top := board.FromRanking(admitted.Spec, base, ranking, scores)
 		top.Height, top.Provisional = view.At().Height, top.Provisional && !admitted.Withdrawn
 		return top, nil
 	})

@@ -40,6 +40,9 @@ type Status struct {
 	RescoreDue bool   `json:"rescore_due,omitempty"`
 	// Final is set for a team's own single model, in a challenge that has a final.
 	Final *FinalEntry `json:"final,omitempty"`
+	// Standing says whether the board ranks its score, and Unranked why not, and what that waits for.
+	Standing ledger.Standing `json:"standing,omitempty"`
+	Unranked string          `json:"unranked,omitempty"`
 
 	Saved       time.Time `json:"saved"`
 	SavedHeight uint64    `json:"saved_height"`
@@ -308,7 +311,9 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Entered:      t.Entered,
 		Rescores:     t.Rescores,
 		RescoredAs:   s.RescoredAs,
-		RescoreDue:   s.RescoreDue,
+		RescoreDue:   s.Standing == ledger.AgainDue,
+		Standing:     s.Standing,
+		Unranked:     s.Unranked,
 		InferenceDue: t.Proof != nil,
 		Previous:     t.Previous,
 		KeptOut:      s.KeptOut,

@@ -23,9 +23,9 @@ func (a *app) leaderboard() *cobra.Command {
 		Use:   "leaderboard --challenge NAME",
 		Short: "Show a challenge's scores, best first",
 		Long: `Show a challenge's scores, best first, with proof that none was changed or left out.
-Scores over different hospitals are measured on different patients, so they are ranked apart.
-So are scores with no proof of inference, which come after all proved ones.
-Once the hospitals are back, a score that left some out is scored again, and the wider score is ranked in its place.`,
+The teams are ranked on one set of hospitals, the base, which the ledger names. Among over 50, a score there may lack a tenth of the records.
+Any other score is on other patients, so it is ranked apart, and "tallyboard status" says whether it will be scored again.
+So are scores with no proof of inference, which come after all proved ones.`,
 		Args: cobra.NoArgs,
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
@@ -92,6 +92,9 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	if b.Provisional {
 		fmt.Fprintf(w, "This board does not decide the ranking. The blind final does: \"tallyboard leaderboard --final\".\n")
 	}
+	if b.Base.IsResult && !b.Provisional {
+		fmt.Fprintln(w, "The challenge has closed, and this is its result.")
+	}
 	others := []string{"accuracy", "balanced_accuracy", "macro_f1"}
 	if !target.IsOneLabel(b.Tables()) {
 		others = briefNames(b.Tables())
@@ -107,18 +110,30 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		columns = slices.Insert(columns, 2, "if fair")
 		fmt.Fprintln(w, "Those ties allow for one hospital that widens its noise as far as it can. IF FAIR has them if none has.")
 	}
+	if b.Base.Tolerance > 0 {
+		if !hasBounds {
+			columns = slices.Insert(columns, 0, "tied for")
+		}
+		columns = append(columns, "lacks", "other")
+		fmt.Fprintln(w, "A ranked score may lack some of the board's records, or have others, as LACKS and OTHER count. Its ties allow for those.")
+	}
 	for _, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
 		if !group.Proved && b.Groups[0].Proved {
 			fmt.Fprint(w, " (inference not proved, so ranked apart from the proved scores above)")
 		} else if !slices.Equal(group.Hospitals, b.Groups[0].Hospitals) {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
+		} else if !group.IsBase && b.Base.Epoch != 0 {
+			fmt.Fprint(w, " (other patients than those on which the teams will be ranked)")
 		}
 		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(columns, "\t")))
 		for _, s := range group.Scores {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t", s.Place(), s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			if hasBounds {
-				fmt.Fprintf(w, "%s\t%s\t", figure(s.RankBound), s.Tied)
+				fmt.Fprintf(w, "%s\t", figure(s.RankBound))
+			}
+			if hasBounds || b.Base.Tolerance > 0 {
+				fmt.Fprintf(w, "%s\t", s.Tied)
 			}
 			if hasBounds && b.Sealed {
 				fmt.Fprintf(w, "%s\t", s.TiedIfFair)
@@ -130,7 +145,11 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 			if s.Rescores != 0 {
 				number += fmt.Sprintf(" (%d again)", s.Rescores)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\n", s.Proof.Label(), number, s.Title)
+			fmt.Fprintf(w, "%s\t", s.Proof.Label())
+			if b.Base.Tolerance > 0 {
+				fmt.Fprintf(w, "%d\t%d\t", s.LacksRecords, s.OtherRecords)
+			}
+			fmt.Fprintf(w, "%s\t%s\n", number, s.Title)
 		}
 		var reasons []string
 		for _, s := range group.Scores {
@@ -147,7 +166,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		}
 	}
 	if len(b.Replaced) > 0 {
-		fmt.Fprintf(w, "\n%d scores that left hospitals out have been replaced by wider ones. --json and --csv list them.\n", len(b.Replaced))
+		fmt.Fprintf(w, "\n%d scores have been replaced by others of the same models. --json and --csv list them.\n", len(b.Replaced))
 	}
 	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")
 	writeNotProved(w)

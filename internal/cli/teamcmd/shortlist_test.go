@@ -71,7 +71,7 @@ func TestNoShortlistLacksAScoreThatIsPublishedWhileItIsRead(t *testing.T) {
 
 	// No score is pending here, but bob is owed a second one.
 	behind := after.Clone()
-	lt.Forge(behind, "standing/sepsis/test", func(s *wire.StandingCohort) { s.Behind = []string{"bob"} })
+	lt.Forge(behind, "epochs/sepsis/test", func(e *wire.Epochs) { e.Result, e.Behind = false, 1 })
 
 	a := &app{&cli.App{Stderr: io.Discard}}
 	for refusal, before := range map[string]*lt.Consortium{"still on their way": pending, "the order is not known": behind} {

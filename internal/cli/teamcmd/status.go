@@ -92,11 +92,10 @@ func stage(s *client.Status) string {
 	if s.Held != "" {
 		text += "; " + ledger.HeldBeside(s.Held)
 	}
-	if s.RescoreDue {
-		text += "; it left hospitals out, and will be scored again when all are back, if any privacy budget has a score to spare"
-	}
-	if s.RescoredAs != 0 {
-		text += fmt.Sprintf("; it is scored again as %d, to be ranked on the same patients as the others", s.RescoredAs)
+	if s.Unranked != "" {
+		text += "; it is not ranked, since " + s.Unranked
+	} else if s.Standing == ledger.ScoredAgain {
+		text += fmt.Sprintf("; its model is ranked by score %d, which is over the board's hospitals", s.RescoredAs)
 	}
 	return text
 }

@@ -140,7 +140,7 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 				scores = append(scores, lt.Must(score.Of(spec, lt.Must(v.Panel(panel)), row)))
 			}
 			if scores != nil {
-				boards[boardName] = board.New(spec, scores, final).Settled(lt.Must(v.SettledCohort(name)))
+				boards[boardName] = board.New(spec, scores, final).On(lt.Must(board.BaseOf(v.View, name)))
 			}
 		}
 	}

@@ -114,8 +114,8 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 		k.drop(name, f)
 		return err
 	}
-	if hospitals, err := v.SettledCohort(name); err == nil { // otherwise Rank says why
-		f.ranked = f.ranked.Settled(hospitals)
+	if base, err := board.BaseOf(v.View, name); err == nil { // otherwise Rank says why
+		f.ranked = f.ranked.On(base)
 	}
 	if settled := len(f.last) - nearRows; settled >= nearRows {
 		f.ranked, f.last = f.ranked.With(f.spec, f.last[:settled]), slices.Clone(f.last[settled:])
@@ -163,14 +163,14 @@ func (k *Keeper) Rank(ctx context.Context, request *wire.StandingsRequest) (*wir
 		return nil, ErrNotRanked
 	}
 	var (
-		later   []*score.Score
-		settled []string
+		later []*score.Score
+		base  board.Base
 	)
 	err := k.ledger.Read(func(v *ledger.View) (err error) {
 		if !f.standsIn(v) {
 			return ErrNotRanked
 		}
-		settled, err = v.SettledCohort(request.Challenge)
+		base, err = board.BaseOf(v.View, request.Challenge)
 		if err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func (k *Keeper) Rank(ctx context.Context, request *wire.StandingsRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	ranking := f.ranked.With(f.spec, later).Settled(settled).Ranking(int(min(request.Top, board.MostPlaces+1)))
+	ranking := f.ranked.With(f.spec, later).On(base).Ranking(int(min(request.Top, board.MostPlaces+1)))
 	if len(ranking.Places) > board.MostPlaces {
 		return nil, ErrNotRanked
 	}

@@ -57,11 +57,11 @@ func TestAReplacedScoreGivesWayOnEveryPage(t *testing.T) {
 	m.Launch(m.Spec("flu"), slices.Repeat([]uint64{10}, 10), "ada")
 	m.scoreOver(10, 60, m.Save("ada", "flu", "wide"))
 	m.scoreOver(5, 45, m.Save("ada", "flu", "narrow"))
-	m.says("/teams/ada", http.StatusOK, "over 5 hospitals, and to be scored again", "0.9000")
+	m.says("/teams/ada", http.StatusOK, "over 5 hospitals. Not ranked, since", "0.9000")
 	for seat := uint32(5); seat < 10; seat++ {
 		m.Accept(m.Working(lt.HospitalName(seat)))
 	}
-	m.says("/teams/ada", http.StatusOK, "and being scored again", "0.9000")
+	m.says("/teams/ada", http.StatusOK, "being scored again", "0.9000")
 	m.scoreOver(10, 70, 3)
 	m.says("/teams/ada", http.StatusOK, "over 10 hospitals, as score 3", "0.7000")
 	m.omits("/teams/ada", "0.9000")

@@ -16,10 +16,11 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
-// leaderboard is one page of one cohort's scores. Two cohorts never share a table.
+// leaderboard is one page of one group's scores. Two groups never share a table.
 type leaderboard struct {
 	*summary
 	Progress  string // of a final that has begun, until its seal
+	Base      board.Base
 	Cohort    *cohort
 	Others    []otherCohort
 	Columns   []metrics.Metric // besides the one that ranks
@@ -101,7 +102,7 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &leaderboard{summary: c, Columns: c.headline()[1:], NotProved: b.NotProved, request: v.Request}
+	l := &leaderboard{summary: c, Base: b.Base, Columns: c.headline()[1:], NotProved: b.NotProved, request: v.Request}
 	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
 	c.Tab = "leaderboard"
 	if c.Final {

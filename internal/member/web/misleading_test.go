@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func TestTheConsortiumsPageSaysWhyAScoreIsHeld(t *testing.T) {
 	m.omits("/consortium", "stopped waiting", "not left out")
 }
 
-// withNarrowScores returns a member at which one team has used its scores while half of the hospitals were away, and one of those that is due again.
+// withNarrowScores returns a member at which one team has used its scores while half of the hospitals were away, and the last of those.
 func withNarrowScores(t *testing.T, teams, scores uint32) (m *member, number uint64) {
 	m = newMember(t, lt.New(1))
 	spec := m.NoisySpec("flu", teams, scores)
@@ -84,38 +85,85 @@ func withNarrowScores(t *testing.T, teams, scores uint32) (m *member, number uin
 	for seat := uint32(5); seat < 10; seat++ {
 		m.Accept(m.Working(lt.HospitalName(seat)))
 	}
-	for !lt.Must(m.View().Status(m.Tally(number))).RescoreDue {
-		number--
-	}
 	return m, number
 }
 
 func TestNoPagePromisesASecondScoreThatTheBudgetCannotPayFor(t *testing.T) {
 	t.Parallel()
 	m, number := withNarrowScores(t, 4, 4)
-	m.says("/teams/ada", http.StatusOK, "which it has not now")
-	m.says(fmt.Sprint("/submissions/", number), http.StatusOK, "which it has not now")
+	for _, page := range []string{"/teams/ada", fmt.Sprint("/submissions/", number)} {
+		m.says(page, http.StatusOK, "fund has no second score for this team now")
+		m.omits(page, "will be scored again")
+	}
+	m.omits("/challenges/flu", "It is scored again")
 }
 
 func TestASpentBudgetIsWhyThereIsNoSecondScoreBeforeAndAfterTheClose(t *testing.T) {
 	t.Parallel()
-	const why = "will not be scored again, because the privacy budget is spent"
 	m, number := withNarrowScores(t, 1, 20)
-	for again := uint64(21); again <= lt.Must(m.View().Agenda()).Tallies; again++ {
-		m.Collect(again)
-		m.Publish(again)
+	finish := func() {
+		for m.Block(); len(lt.Must(m.View().Agenda()).Collecting) > 0; m.Block() {
+			again := lt.Must(m.View().Agenda()).Collecting[0]
+			m.Collect(again)
+			m.Publish(again)
+		}
 	}
+	finish()
 	page := fmt.Sprint("/submissions/", number)
-	m.omits(page, "to spare")
-	m.says("/teams/ada", http.StatusOK, why)
-	m.inBrowser(page).Await("#rescored", why)
+	m.omits(page, "will be scored again")
+	m.says("/teams/ada", http.StatusOK, "Not ranked, since", "fund")
+	m.inBrowser(page).Await("#rescored", "fund")
 
+	const why = "and the challenge has its result"
 	browser := m.inBrowser("/teams/ada")
 	m.BlockAt(lt.Founded.Add(2*time.Hour).UnixMilli(), m.NextProposer())
+	finish()
 	browser.Await("main", "flu takes no more submissions from this team: flu closed at")
 	browser.Await("main", why)
 	browser.Shot("closed")
 	m.says(page, http.StatusOK, why)
+	m.says("/challenges/flu", http.StatusOK, "this is its result")
+}
+
+// Of 60 hospitals, one is away for bob's score, and twenty for cy's.
+func TestARowSaysWhatItLacksAndTheResultLacksNothing(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	spec := m.Spec("flu")
+	spec.ClosesMs = lt.Founded.Add(time.Hour).UnixMilli()
+	m.Launch(spec, slices.Repeat([]uint64{100}, 60), "ada", "bob", "cy")
+	right := func(percent, hospitals uint64) func(uint64) []uint64 {
+		return func(uint64) []uint64 { return []uint64{percent * hospitals, (100 - percent) * hospitals, 0, 0} }
+	}
+	m.publish(60, func(uint64) []uint64 { return []uint64{4830, 1170, 0, 0} }, m.Save("ada", "flu", "whole"))
+	m.publish(59, right(81, 55), m.Save("bob", "flu", "near"))
+	m.publish(40, right(90, 40), m.Save("cy", "flu", "far"))
+
+	const lacks = "lacks 8.4% of the board's records"
+	if rows := m.get("/challenges/flu", http.StatusOK).rows(); len(rows) != 2 || !strings.Contains(rows[0], lacks+". Tied for places 1 to 2") || strings.Contains(rows[1], "lacks") {
+		t.Errorf("the rows are %q", rows)
+	}
+	m.says("/submissions/2", http.StatusOK, lacks)
+	m.omits("/submissions/2", "not ranked", "ranked only")
+	m.says("/submissions/3", http.StatusOK, "This score is not ranked")
+	for name, page := range map[string]string{"board": "/challenges/flu", "partial": "/submissions/3", "team": "/teams/cy"} {
+		browser := m.inBrowser(page)
+		browser.Await("main", "ranked")
+		browser.Shot(name)
+	}
+
+	m.BlockAt(spec.ClosesMs, m.NextProposer())
+	m.says("/challenges/flu", http.StatusOK, "Its ranking may still change")
+	for seat := range uint32(60) {
+		m.Block(m.Working(lt.HospitalName(seat)))
+	}
+	for ; len(lt.Must(m.View().Agenda()).Collecting) > 0; m.Block() {
+		m.publish(60, right(80, 60), lt.Must(m.View().Agenda()).Collecting[0])
+	}
+	m.says("/challenges/flu", http.StatusOK, "this is its result")
+	if rows := m.get("/challenges/flu", http.StatusOK).rows(); len(rows) != 3 || strings.Contains(fmt.Sprint(rows), "lacks") {
+		t.Errorf("the result's rows are %q", rows)
+	}
 }
 
 // F271
@@ -135,7 +183,7 @@ func TestAScoreThatIsScoredAgainKeepsItsPage(t *testing.T) {
 	for seat := uint32(5); seat < 10; seat++ {
 		m.Accept(m.Working(lt.HospitalName(seat)))
 	}
-	m.says(fmt.Sprint("/submissions/", number), http.StatusOK, "scored again, as number 2", "Once published")
+	m.says(fmt.Sprint("/submissions/", number), http.StatusOK, "This score is not ranked, since", "scored again, as number 2")
 }
 
 func TestRulesAndRanksSayWhatTheyCount(t *testing.T) {

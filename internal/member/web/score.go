@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -30,12 +31,13 @@ type scorePage struct {
 	Divisions           []division
 	Plots, FurtherPlots []plot
 	CohortID            string
+	Gap                 string // how it differs from the base that ranks it
+	IsOnBase            bool
 	Covered             []string
 	Without             []string
 	NotProved           []string
-	// Status says whether it is scored again, and Pending that the second score has yet to come.
-	Status  *submission
-	Pending bool
+	// Status says whether it is ranked, and what that waits for.
+	Status *submission
 	// Shown is the part of the score that the verifier holds against the receipt, as JSON.
 	Shown string
 }
@@ -50,6 +52,13 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 		Score: sc, Status: found, Of: c, CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
+	base, err := c.base(v.view)
+	if err != nil {
+		return nil, err
+	}
+	if base.Ranks(sc) {
+		p.IsOnBase, p.CohortID, p.Gap = true, groupID(base.Hospitals, sc.InferenceProved), base.Describe(base.GapOf(sc))
+	}
 	if sc.IsPair() {
 		p.Verdict = verdictOn(sc.Comparison.Differences, c.RankBy)
 	} else {
@@ -59,13 +68,8 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	row, err := teamRowOf(v.view, found)
-	if err != nil {
-		return nil, err
-	}
-	p.Pending = found.AwaitsRescore() || (found.RescoredAs != 0 && row.Current == found)
 	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)
-	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Live: v.behind || p.Pending, Data: p})
+	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Live: v.behind || (found.Unranked != "" && found.Standing != ledger.Unranked), Data: p})
 }
 
 // addFigures is for the score of one model.

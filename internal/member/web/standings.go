@@ -19,7 +19,6 @@ const boardsBytes = 256 << 20
 type standings struct {
 	*board.Board
 	seats   int
-	settled []string // what the ledger gave for [board.Board.Settled]
 	cohorts []*cohort
 	claim   *fair.Claim
 }
@@ -33,10 +32,18 @@ type cohort struct {
 	best    []board.Ranked
 }
 
+// base returns that of the board which a summary is about.
+func (c *summary) base(v *ledger.View) (board.Base, error) {
+	if c.Final {
+		return board.Base{}, nil
+	}
+	return board.BaseOf(v.View, c.Name)
+}
+
 // standingsOf reads only the rows that are new since the last call, unless the board has had to make room for others.
 func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	name, provisional := ledger.BoardName(c.Name, c.Final), c.FinalDecides() && !c.Final
-	settled, err := v.SettledCohort(c.Name)
+	base, err := c.base(v)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +54,7 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 		// A latecomer changes the coverage of every score.
 		if known.seats == len(c.panel.Seats) {
 			scores = known.Scores
-			if uint64(len(scores)) == c.Scores && known.Provisional == provisional && slices.Equal(known.settled, settled) {
+			if uint64(len(scores)) == c.Scores && known.Provisional == provisional && known.Base.Equal(base) {
 				return known, nil
 			}
 			rank = func() *board.Board { return known.With(c.ChallengeSpec, scores[len(known.Scores):]) }
@@ -64,7 +71,7 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 		claim.Release()
 		return nil, err
 	}
-	b := &standings{Board: rank().Settled(settled), seats: len(c.panel.Seats), settled: settled, claim: claim}
+	b := &standings{Board: rank().On(base), seats: len(c.panel.Seats), claim: claim}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)
@@ -102,10 +109,10 @@ func (b *standings) scoreFor(v *ledger.View, c *summary, ranked *score.Score, of
 	return board.ScoreIn(v.View, ledger.BoardName(c.Name, c.Final), uint64(slices.Index(b.Scores, ranked)), whole, nil)
 }
 
-// hasReplaced reports whether a cohort had scores, and second scores have replaced them all.
+// hasReplaced reports whether a cohort had a group, and all its scores have been replaced, or are ranked on the base.
 func (b *standings) hasReplaced(id string) bool {
 	return id != "" && !slices.ContainsFunc(b.cohorts, func(c *cohort) bool { return c.ID == id }) &&
-		slices.ContainsFunc(b.Replaced, func(s board.Replaced) bool { return groupID(s.Hospitals, s.InferenceProved) == id })
+		slices.ContainsFunc(b.Scores, func(s *score.Score) bool { return groupID(s.Hospitals, s.InferenceProved) == id })
 }
 
 func cohortOf(group board.Group, enrolled []string) *cohort {

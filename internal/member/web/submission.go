@@ -25,13 +25,6 @@ type submission struct {
 	Ranking estimate
 }
 
-// AwaitsRescore reports whether a second score is due, and may yet be paid for.
-func (s *submission) AwaitsRescore() bool { return s.RescoreDue || s.LacksSpare() }
-
-// LacksSpare reports whether the budget cannot pay for that now, and IsUnaffordable whether it never will.
-func (s *submission) LacksSpare() bool     { return s.Standing == ledger.AgainIfPaid }
-func (s *submission) IsUnaffordable() bool { return s.Standing == ledger.Unranked }
-
 func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	t, err := v.Tally(number)
 	if err != nil {

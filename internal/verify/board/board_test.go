@@ -59,7 +59,7 @@ func TestASecondScoreTakesTheFirstOnesPlaceEvenIfItIsLower(t *testing.T) {
 	}
 	var table strings.Builder
 	b.WriteCSV(&table)
-	if lines := strings.Split(table.String(), "\n"); len(lines) != 5 || !strings.HasSuffix(lines[2], ",1,,0,,,,,,,,,,,") || !strings.HasPrefix(lines[3], ",,") || !strings.HasSuffix(lines[3], ",,3,0,,,,,,,,,,,") {
+	if lines := strings.Split(table.String(), "\n"); len(lines) != 5 || !strings.HasSuffix(lines[2], ",1,,0,,,,,,,,,,,,0,0") || !strings.HasPrefix(lines[3], ",,") || !strings.HasSuffix(lines[3], ",,3,0,,,,,,,,,,,,0,0") {
 		t.Error(table.String())
 	}
 }

@@ -158,7 +158,7 @@ func (b *Board) header(shown []metrics.Metric) []string {
 		}
 	}
 	header = append(header, "figures_version", "rank_bound", "unbinned_"+b.RankBy+"_low", "unbinned_"+b.RankBy+"_high")
-	header = append(header, "tied_from", "tied_to", "team_tied_from", "team_tied_to", "calibration_slope", "calibration_slope_low", "calibration_slope_high", "erratum")
+	header = append(header, "tied_from", "tied_to", "team_tied_from", "team_tied_to", "calibration_slope", "calibration_slope_low", "calibration_slope_high", "erratum", "lacks_records", "other_records")
 	if b.Sealed {
 		header = append(header, "tied_if_fair_from", "tied_if_fair_to")
 	}
@@ -196,7 +196,7 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 	cells = append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
 	cells = append(cells, unlessZero(s.Tied[0]), unlessZero(s.Tied[1]), unlessZero(s.TeamTied[0]), unlessZero(s.TeamTied[1]))
 	cells = append(cells, figureCells(&s.Metrics, "calibration_slope")...)
-	cells = append(cells, s.Erratum)
+	cells = append(cells, s.Erratum, strconv.FormatUint(s.LacksRecords, 10), strconv.FormatUint(s.OtherRecords, 10))
 	if b.Sealed {
 		cells = append(cells, unlessZero(s.TiedIfFair[0]), unlessZero(s.TiedIfFair[1]))
 	}

@@ -16,7 +16,7 @@ func (b *Board) Ranking(n int) *wire.Ranking {
 	for i, s := range b.Scores {
 		rows[s] = uint64(i)
 	}
-	ranking := &wire.Ranking{SealedLast: rows[b.sealedLast]}
+	ranking := &wire.Ranking{SealedLast: rows[b.sealedLast], Epoch: b.Base.Epoch}
 	for _, group := range b.Top(n).Groups {
 		for _, r := range group.Scores {
 			ranking.Places = append(ranking.Places, &wire.Place{
@@ -38,20 +38,20 @@ func RowsOf(ranking *wire.Ranking) []uint64 {
 	return slices.Compact(rows)
 }
 
-// FromRanking undoes [Board.Ranking], given the scores in [RowsOf]. It returns what [Board.Top] would, but that Scores has only those.
-func FromRanking(spec *wire.ChallengeSpec, ranking *wire.Ranking, scores []*score.Score) *Board {
-	b, rows := New(spec, nil, false), RowsOf(ranking)
+// FromRanking undoes [Board.Ranking], given its base and the scores in [RowsOf]. It returns what [Board.Top] would, but that Scores has only those.
+func FromRanking(spec *wire.ChallengeSpec, base Base, ranking *wire.Ranking, scores []*score.Score) *Board {
+	b, rows := newOn(spec, nil, false, base), RowsOf(ranking)
 	scoreIn := func(row uint64) *score.Score { return scores[slices.Index(rows, row)] }
 	b.Scores = scores
 	b.noteSpending([]*score.Score{scoreIn(ranking.GetSealedLast())})
 	for i, p := range ranking.GetPlaces() {
 		if i == 0 || p.Group != ranking.Places[i-1].Group {
-			b.Groups = append(b.Groups, groupFor(scoreIn(p.Group)))
+			b.Groups = append(b.Groups, base.groupFor(scoreIn(p.Group)))
 		}
 		b.Groups[len(b.Groups)-1].add(Ranked{
 			Score: scoreIn(p.Row), Rank: int(p.Rank), NotRanked: p.NotRanked, IsTeamsBest: p.IsTeamsBest, TeamRank: int(p.TeamRank),
 			Tied: Tie{int(p.TiedFrom), int(p.TiedTo)}, TeamTied: Tie{int(p.TeamTiedFrom), int(p.TeamTiedTo)},
-		})
+		}, base.GapOf(scoreIn(p.Row)))
 	}
 	return b
 }

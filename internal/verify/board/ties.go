@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 )
 
-// Tie is the best and the worst place that noise cannot tell a score's own from. It is zero if noise leaves no doubt of that place.
+// Tie is the best and the worst place that cannot be told from a score's own. It is zero if there is no doubt of that place.
 type Tie [2]int
 
 func (t Tie) String() string {
@@ -22,8 +22,24 @@ func (t Tie) String() string {
 // IsZero reports whether there is no tie.
 func (t Tie) IsZero() bool { return t == Tie{} }
 
-// findTies calls set for each ranked score with noise that is tied with another. Two are tied unless their figures differ by more than noise would make
-// them one time in twenty. That is not transitive, so each score has a range of places, and no groups are made.
+// A hospital's patients are not like the others'. So the records in a score's [Gap] are taken to give a figure that is
+// off by up to otherSites, if it is out of 1, or by otherSitesError of itself, if it is an error. Nothing proves that.
+const otherSites, otherSitesError = 0.1, 0.5
+
+// allowance returns how far its gap could have moved a score's figure. Where any may have one, it is never 0, so that even an exact score can be tied.
+func (g *Group) allowance(s *Ranked, metric *metrics.Metric) float64 {
+	if !g.hasTolerance {
+		return 0
+	}
+	off := otherSites
+	if metric.LowerIsBetter {
+		off = otherSitesError * math.Abs(s.figure)
+	}
+	return max(off*float64(s.Gap.size())/float64(g.Records), math.SmallestNonzeroFloat64)
+}
+
+// findTies calls set for each ranked score with some reach that is tied with another. Two are tied unless their figures differ by more than noise would make
+// them one time in twenty, and than their gaps allow for. That is not transitive, so each score has a range of places, and no groups are made.
 func findTies(scores []Ranked, counts func(*Ranked) bool, reachOf func(*Ranked) float64, set func(*Ranked, Tie)) {
 	var lows, highs []float64
 	for i := range scores {
@@ -57,7 +73,7 @@ func (b *baselines) add(summed *metrics.Merit) {
 	}
 }
 
-// pool sets summed figures against the mean of all their baselines. A group's scores have the same records, and so the same true baseline,
+// pool sets summed figures against the mean of all their baselines. A group's scores have the same records, or nearly, and so the same true baseline,
 // but each one's comes from a table that has far more noise than its sum.
 func (b *baselines) pool(scores []Ranked, metric *metrics.Metric) {
 	for i := range scores {

@@ -55,21 +55,7 @@ func overHospitals(tally, rescores uint64, proved bool, hospitals ...string) *sc
 func TestAnUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplaced(t *testing.T) {
 	scores := []*score.Score{overHospitals(1, 0, true, "a"), overHospitals(2, 0, false, "a"), overHospitals(3, 1, true, "a", "b"), overHospitals(4, 2, false, "a", "b")}
 	wide := New(&wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}, scores, false)
-	if narrow := wide.Settled([]string{"a"}); len(wide.Replaced) != 2 || len(narrow.Replaced) != 0 {
+	if narrow := wide.On(baseOver(0, "a")); len(wide.Replaced) != 2 || len(narrow.Replaced) != 0 {
 		t.Errorf("%d scores are replaced while the wider cohort is first, and %d once the narrower is; want 2 and 0", len(wide.Replaced), len(narrow.Replaced))
-	}
-}
-
-// F780: the same scores are of version 2. Their board stays as it was until it gets one of version 3.
-func TestAnOlderUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplacedAfterAnUpgrade(t *testing.T) {
-	scores := []*score.Score{overHospitals(1, 0, true, "a"), overHospitals(2, 0, false, "a"), overHospitals(3, 1, true, "a", "b"), overHospitals(4, 2, false, "a", "b")}
-	for _, s := range scores {
-		s.FiguresVersion = 2
-	}
-	terms := &wire.ChallengeSpec{Targets: spec.Targets, RankBy: "accuracy"}
-	old := New(terms, scores, false)
-	upgraded := old.With(terms, []*score.Score{overHospitals(5, 0, false, "a")}).Settled([]string{"a"})
-	if before := old.Settled([]string{"a"}); len(before.Replaced) != 1 || len(upgraded.Replaced) != 0 {
-		t.Errorf("%d scores are replaced before the upgrade, and %d after it; want 1 and 0", len(before.Replaced), len(upgraded.Replaced))
 	}
 }

@@ -62,7 +62,7 @@ func TestABoardThatGrowsIsAsOneRankedAtOnce(t *testing.T) {
 		for _, row := range RowsOf(ranking) {
 			shown = append(shown, grown.Scores[row])
 		}
-		if got, want := lt.Must(json.Marshal(FromRanking(spec, ranking, shown))), lt.Must(json.Marshal(grown.Top(7))); string(got) != string(want) {
+		if got, want := lt.Must(json.Marshal(FromRanking(spec, Base{}, ranking, shown))), lt.Must(json.Marshal(grown.Top(7))); string(got) != string(want) {
 			t.Fatalf("seed %d: the top is not the same after its ranking was sent", seed)
 		}
 	}

@@ -322,6 +322,8 @@ class Score(Result):
     raw: Json
     short: bool = False
     """Whether the receipt is a short one, which takes the hospitals' proofs on the members' word."""
+    unranked: str | None = None
+    """Why the board does not rank it for now, and what that waits for. Only submit() and wait() know of it."""
 
     @classmethod
     def from_json(cls, checked: Json, receipt: Path) -> Self:
@@ -347,6 +349,7 @@ class Score(Result):
             not_proved=tuple(checked["not_proved"]),
             receipt=receipt,
             short=checked.get("short", False),
+            unranked=checked.get("unranked"),
             raw=raw,
         )
 
@@ -376,7 +379,9 @@ class Score(Result):
         if self.bins_could_hide and not self.enclosures:
             hidden = " and ".join(f"{most:.4f} of {name}" for name, most in self.bins_could_hide.items())
             lines.append(f"The bins could hide at most {hidden}.")
-        if self.rescored_as:
+        if self.unranked:
+            lines.append(f"It is not ranked, since {self.unranked}.")
+        elif self.rescored_as:
             lines.append(f"It is scored again as number {self.rescored_as}, to be ranked with the others.")
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"

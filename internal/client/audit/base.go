@@ -65,7 +65,7 @@ func (r *Record) AtBase(height uint64, base *wire.Checkpoint, state []merkle.Wri
 		return nil, err
 	}
 	for _, w := range state { // which add to those that r saw
-		if table, id, _ := strings.Cut(string(w.Key), "/"); table == "standing" || table == "consent" {
+		if table, id, _ := strings.Cut(string(w.Key), "/"); table == "consent" {
 			err = errors.Join(err, next.observe(base, table, id, w.Value))
 		}
 	}

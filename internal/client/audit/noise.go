@@ -17,7 +17,7 @@ const fewestScores = 16
 func (r *Record) noise(scores []*wire.Tally) Check {
 	c := Check{Name: "noise"}
 	accounts, used, noisy, unscored := map[string]*wire.Account{}, map[[2]string]uint32{}, 0, 0
-	finalists := map[string]uint64{} // by panel
+	finalists, submitted, shares := map[string]uint64{}, map[string]uint64{}, map[string]uint64{} // by panel
 	for _, t := range scores {
 		if isFinalist(t) {
 			finalists[t.Panel]++
@@ -37,6 +37,7 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 		if isSubmission(t) {
 			who := [2]string{t.Panel, t.Team}
 			used[who]++
+			submitted[t.Panel], shares[t.Panel] = submitted[t.Panel]+1, t.Reserved
 			if used[who] > spec.Noise.ScoresPerTeam {
 				c.find("tally %d is submission number %d of %s, and each team has %d", t.Number, used[who], t.Team, spec.Noise.ScoresPerTeam)
 			}
@@ -63,6 +64,10 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 		if account.Spent+account.Reserved > ownBudget(challenge.Spec) {
 			c.find("the scores on %s have taken more than its privacy budget", panel)
 		}
+		promised := uint64(challenge.Spec.Noise.Teams) * uint64(challenge.Spec.Noise.ScoresPerTeam)
+		if left := promised - min(submitted[panel], promised); !challenge.Closed && account.Spent+account.Reserved+left*shares[panel] > ownBudget(challenge.Spec) {
+			c.find("second scores and narrow ones on %s have taken more than its fund, so it cannot pay for the %d scores that teams have left", panel, left)
+		}
 		if account.Spent != kept.GetSpent() || account.Reserved != kept.GetReserved() {
 			c.find("the ledger's account of the privacy budget of %s is not the sum over its tallies", panel)
 		}
@@ -70,7 +75,7 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 			c.find("%s has more teams than its privacy budget is for", challenge.Spec.Name)
 		}
 	}
-	c.Claim = fmt.Sprintf("%d tallies on %d sets of records have noise, and together keep to the privacy budget of each; the other %d are in challenges that chose exact counts",
+	c.Claim = fmt.Sprintf("%d tallies on %d sets of records have noise, and together keep to the privacy budget of each, and leave what its teams were promised; the other %d are in challenges that chose exact counts",
 		noisy, len(accounts), len(scores)-noisy-unscored)
 	return c
 }

@@ -12,8 +12,6 @@ import (
 type Past struct {
 	Budgets   map[string]uint64
 	Exact     map[string]bool
-	Standings map[string][][]uint32
-	Bests     map[uint64]bool
 	KeyMakers map[uint32]uint32
 	Sizes     [][2]uint64 // of each roster: the height from which it judged, and its members
 	Gap       Gap
@@ -25,7 +23,7 @@ type Past struct {
 // Past shares its values with the record, so it lasts until that observes more.
 func (r *Record) Past() *Past {
 	p := &Past{
-		Budgets: map[string]uint64{}, Exact: map[string]bool{}, Standings: r.standings, Bests: r.bests, KeyMakers: r.keyMakers, Gap: r.gap, Formats: r.formats,
+		Budgets: map[string]uint64{}, Exact: map[string]bool{}, KeyMakers: r.keyMakers, Gap: r.gap, Formats: r.formats,
 		Seals: r.seals.Findings, TestSets: r.testSets.Findings, Choices: r.choices.Findings, Invitations: r.invitations.Findings,
 	}
 	for _, size := range r.sizes {
@@ -50,8 +48,6 @@ func ResumeRecord(at *wire.Checkpoint, state []merkle.Write, p *Past) (*Record, 
 	r.seals, r.testSets, r.choices, r.invitations = Check{Findings: p.Seals}, Check{Findings: p.TestSets}, Check{Findings: p.Choices}, Check{Findings: p.Invitations}
 	r.gap = p.Gap
 	maps.Copy(r.formats, p.Formats)
-	maps.Copy(r.standings, p.Standings)
-	maps.Copy(r.bests, p.Bests)
 	maps.Copy(r.keyMakers, p.KeyMakers)
 	r.sizes = nil
 	for _, size := range p.Sizes {

@@ -10,7 +10,7 @@ import (
 // A field that is neither would be forgotten by an audit that goes on from an earlier one.
 func TestEveryFieldOfARecordIsInTheStateOrInItsPast(t *testing.T) {
 	inState := []string{"revoked", "roster", "latestSize"}
-	inPast := []string{"allowances", "standings", "bests", "keyMakers", "sizes", "gap", "formats", "seals", "testSets", "choices", "invitations"}
+	inPast := []string{"allowances", "keyMakers", "sizes", "gap", "formats", "seals", "testSets", "choices", "invitations"}
 	for field := range reflect.TypeFor[Record]().Fields() {
 		isTable := strings.HasPrefix(field.Type.String(), "map[string]*wire.")
 		if !isTable && !slices.Contains(inState, field.Name) && !slices.Contains(inPast, field.Name) {

@@ -32,7 +32,7 @@ func (r *Record) Check() []Check {
 	firstScores := slices.DeleteFunc(slices.Clone(scores), isRescore)
 	submissions := slices.DeleteFunc(slices.Clone(firstScores), isFinalist)
 	return []Check{
-		quotas(submissions), r.times(firstScores), r.checkFinals(firstScores), r.checkRescoring(scores), r.checkSetAside(scores), r.proofsDue(scores),
+		quotas(submissions), r.times(firstScores), r.checkFinals(firstScores), r.checkEpochs(scores), r.checkRescoring(scores), r.checkSetAside(scores), r.proofsDue(scores),
 		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.shares(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(scores), r.sharedRecords(), r.checkInvitations(),
 	}
 }

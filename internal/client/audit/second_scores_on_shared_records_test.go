@@ -11,38 +11,46 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// publishWithout takes a tally all the way while some seats are away.
+func publishWithout(c *lt.Consortium, number uint64, away ...uint32) {
+	for asked := -1; c.Tally(number).Seal == nil; c.BlockAt(c.At.TimeMs+500, c.NextProposer()) {
+		if t, vouch := c.Tally(number), new(wire.Vouch); int(t.Widenings) > asked {
+			for seat := range uint32(len(lt.Must(c.View().Panel(t.Panel)).Seats)) {
+				if !slices.Contains(away, seat) {
+					vouch.Reports = append(vouch.Reports, lt.MadeUp(number, seat, ""))
+				}
+			}
+			c.Block(c.Vouches(c.Quorum(), vouch)...)
+			asked = int(t.Widenings)
+		}
+	}
+	c.PretendToPublish(number)
+}
+
+// finishWithout publishes second scores until none is left, and returns the last, or nil.
+func finishWithout(c *lt.Consortium, away ...uint32) (last *wire.Tally) {
+	for c.Block(); len(lt.Must(c.View().Agenda()).Collecting) > 0; c.Block() {
+		number := lt.Must(c.View().Agenda()).Collecting[0]
+		publishWithout(c, number, away...)
+		last = c.Tally(number)
+	}
+	return last
+}
+
 // scoreWithout publishes a new submission while some seats are away. They then return, and everyone does any second score.
 // It returns that second score, or nil.
 func scoreWithout(c *lt.Consortium, challenge string, comeBack bool, away ...uint32) *wire.Tally {
-	panel := lt.Must(c.View().Panel(form.TestPanel(challenge)))
-	publish := func(number uint64, away []uint32) {
-		vouch := new(wire.Vouch)
-		for seat := range uint32(len(panel.Seats)) {
-			if !slices.Contains(away, seat) {
-				vouch.Reports = append(vouch.Reports, lt.MadeUp(number, seat, ""))
-			}
-		}
-		c.Accept(c.Vouches(c.Quorum(), vouch)...)
-		for c.Tally(number).Seal == nil {
-			c.Block()
-		}
-		c.PretendToPublish(number)
-	}
-	publish(c.Save("ada", challenge, fmt.Sprint(c.At.Height)), away)
+	publishWithout(c, c.Save("ada", challenge, fmt.Sprint(c.At.Height)), away...)
 	if !comeBack {
 		return nil
 	}
+	panel := lt.Must(c.View().Panel(form.TestPanel(challenge)))
 	c.Accept(lt.Each(away, func(seat uint32) []byte { return c.Working(panel.Seats[seat].Hospital) })...)
-	var second *wire.Tally
-	for _, number := range lt.Must(c.View().Agenda()).Collecting {
-		publish(number, nil)
-		second = c.Tally(number)
-	}
-	return second
+	return finishWithout(c)
 }
 
 // A later challenge lacks two hospitals, and does without a patch that holds both. One then enrols, and it does without
-// the other's cell instead. So the hospitals that it asks are more than any cohort, and its widest need not hold a narrower one.
+// the other's cell instead. So the hospitals that it asks are more than any cohort.
 func TestASecondScoreOnSharedRecordsIsWiderAndPassesTheAudit(t *testing.T) {
 	c, random := lt.New(1), rand.New(rand.NewPCG(5, 1))
 	var records []uint64
@@ -66,21 +74,18 @@ func TestASecondScoreOnSharedRecordsIsWiderAndPassesTheAudit(t *testing.T) {
 	c.Accept(c.Invite("later", "ada"), c.Open("later"))
 	enrol(1)
 
-	others := 0 // second scores that leave out some hospital of the first
+	seconds := 0
 	for away := range uint32(8) {
 		second := scoreWithout(c, "later", true, away)
 		if second == nil {
 			continue
 		}
-		first := c.Tally(second.Rescores).Seal.Cohort
-		if slices.Equal(first, second.Seal.Cohort) {
-			t.Errorf("tally %d scores a submission again over the same hospitals", second.Number)
-		}
-		if slices.ContainsFunc(first, func(seat uint32) bool { return !slices.Contains(second.Seal.Cohort, seat) }) {
-			others++
+		seconds++
+		if first := c.Tally(second.Rescores).Seal.Cohort; len(first) >= len(second.Seal.Cohort) {
+			t.Errorf("tally %d scores a submission again over no more hospitals", second.Number)
 		}
 	}
-	if _, findings := failed(recordWith(c, "", rewriting[wire.Tally](nil)).Check()); findings != "" || others == 0 {
-		t.Errorf("%d second scores are over other hospitals, and the audit finds:\n%s", others, findings)
+	if _, findings := failed(recordWith(c, "", rewriting[wire.Tally](nil)).Check()); findings != "" || seconds == 0 {
+		t.Errorf("there are %d second scores, and the audit finds:\n%s", seconds, findings)
 	}
 }

@@ -184,8 +184,14 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err != nil {
 		return nil, nil, err
 	}
+	d.start = start
+	endFollowing, err := d.followBases(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer endFollowing()
 	cpuBefore := meter.OwnCPU()
-	h, err := d.drive(ctx, start)
+	h, err := d.drive(ctx)
 	clientCPU := meter.OwnCPU() - cpuBefore
 	if err := errors.Join(err, endProfile()); err != nil {
 		return nil, nil, err
@@ -204,6 +210,7 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err := d.awaitRescoring(ctx); err != nil {
 		return nil, nil, err
 	}
+	endFollowing()
 	reads := new(player.Reads)
 	if i := slices.IndexFunc(statuses, func(s player.Status) bool { return s.Reads != nil }); i >= 0 {
 		reads = statuses[i].Reads

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -29,6 +30,9 @@ type history struct {
 	shown sightings
 	// board holds the scores on the leaderboards after the run, by submission.
 	board map[string]*score.Score
+	// boards are those leaderboards, and bases what each was ranked on during the run, by challenge.
+	boards map[string]*board.Board
+	bases  map[string][]namedBase
 	// record is the checker's own history. The players' findings go straight into it.
 	record *checker.History
 }

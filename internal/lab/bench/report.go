@@ -39,11 +39,13 @@ type Report struct {
 	ScoresPerHour Figure  `json:"scores_per_hour"`
 
 	CoverageMean         Figure `json:"coverage_mean"`
+	CoverageOfReachable  Figure `json:"coverage_of_reachable"`
 	CoverageMinHospitals int    `json:"coverage_min_hospitals"`
-	// Those two, like the waits, are of first scores. Rescored counts the second ones after the
-	// run, and RankedApart the scores that leave hospitals out and have none.
+	// Those three, like the waits, are of first scores. Rescored counts the second ones after the
+	// run, and RankedApart the submissions that have none on their board's base.
 	Rescored    int    `json:"rescored"`
 	RankedApart int    `json:"ranked_apart"`
+	RankedP99   Figure `json:"ranked_p99_s"`
 	ProvedShare Figure `json:"proved_share"`
 
 	TrainingJobsDone int    `json:"training_jobs_done"`
@@ -199,20 +201,24 @@ func (r *Report) measureWaits(plan *workload.Plan, h *history) {
 // measureCoverage goes by the plan's sizes, and not by what a score says of itself.
 // It returns how many reports the scores sum.
 func (r *Report) measureCoverage(plan *workload.Plan, h *history) (reports int) {
-	covered := 0
+	covered, ofReachable := 0, 0.0
 	for _, a := range h.attempts {
 		if a.score == nil {
 			continue
 		}
 		cohort, _ := h.cohortOf(a.score) // judged elsewhere
+		records := 0
 		for _, hospital := range cohort {
-			covered += plan.TestRecords[hospital]
+			records += plan.TestRecords[hospital]
 		}
+		covered, ofReachable = covered+records, ofReachable+float64(records)/float64(max(h.reachable(plan, a, cohort), 1))
 		reports += len(cohort)
 		r.CoverageMinHospitals = min(cmp.Or(r.CoverageMinHospitals, len(cohort)), len(cohort))
 	}
 	shown := slices.Collect(maps.Values(h.board))
-	r.RankedApart = rankedApart(shown, len(h.hospitals))
+	for _, b := range h.boards {
+		r.RankedApart += rankedApart(b)
+	}
 	isPlanned := map[uint64]bool{} // the history checker's own models are scored again too
 	for _, a := range h.attempts {
 		if a.score != nil {
@@ -220,7 +226,8 @@ func (r *Report) measureCoverage(plan *workload.Plan, h *history) (reports int) 
 		}
 	}
 	r.Rescored = len(slices.DeleteFunc(shown, func(s *score.Score) bool { return !isPlanned[s.Rescores] }))
-	r.CoverageMean = ratio(covered, r.Scored*plan.Hospitals.Records)
+	r.CoverageMean, r.CoverageOfReachable = ratio(covered, r.Scored*plan.Hospitals.Records), ratio(ofReachable, r.Scored)
+	r.RankedP99 = h.rankWaits().percentile(99)
 	return reports
 }
 

@@ -17,9 +17,10 @@ func (r *Report) Summarise(to io.Writer) {
 	fmt.Fprintf(w, "\n%s, seed %d\n", r.Name, r.Seed)
 	line("submitted", "%d: %d scored, %d refused, %d pending", r.Submitted, r.Scored, r.Refused, r.Pending)
 	line("verdict", "%d wrong, %d lost, %d promises broken", r.Wrong, r.Lost, len(r.PromisesBroken))
-	line("coverage", "%s of the records on average, %d hospitals at least", (100*r.CoverageMean).show(1, "%"), r.CoverageMinHospitals)
+	line("coverage", "%s of the records on average, %s of those that were up, %d hospitals at least",
+		(100*r.CoverageMean).show(1, "%"), (100*r.CoverageOfReachable).show(1, "%"), r.CoverageMinHospitals)
 	if r.Rescored+r.RankedApart > 0 {
-		line("scored again", "%d over everyone; %d are still ranked apart", r.Rescored, r.RankedApart)
+		line("scored again", "%d; %d are still ranked apart", r.Rescored, r.RankedApart)
 	}
 	line("proved", "%s of the scores, with proofs of inference that their teams checked", (100*r.ProvedShare).show(1, "%"))
 	line("wait", "p50 %s\tp99 %s\tmax %s", seconds(r.WaitP50), seconds(r.WaitP99), seconds(r.WaitMax))
@@ -27,6 +28,7 @@ func (r *Report) Summarise(to io.Writer) {
 		line("  until "+s.Until, "p50 %s\tp99 %s", seconds(s.P50), seconds(s.P99))
 	}
 	line("published", "p99 %s", seconds(r.PublishedP99))
+	line("a new best is ranked", "p99 %s", seconds(r.RankedP99))
 	line("last minute", "p99 %s", seconds(r.WaitP99Last))
 	if r.Drained > 0 || r.LiesRecorded > 0 {
 		line("faults", "nothing was waiting %s after the last; %d lies recorded", r.Drained.show(1, " s"), r.LiesRecorded)

@@ -45,6 +45,11 @@ func (h *History) Check() []Finding {
 		q.checkNoiseInRounds()
 		q.checkRescoring()
 		for _, p := range h.Ledger.Panels {
+			if p.Name == testPanel(p.Spec.GetName()) {
+				q.checkBases(p)
+			}
+		}
+		for _, p := range h.Ledger.Panels {
 			if p.First == nil {
 				q.checkCohorts(p)
 				q.checkSharedBudget(p)

@@ -234,7 +234,7 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"no coin to ask for": {play: func(s *scene) { s.prove(); s.fault("h0", workload.Recommit, 10, 40); s.score(20, 21, 22, everyone) }},
 
 		"a score that is scored again":   {play: func(s *scene) { s.rescore(s.narrow(), everyone) }},
-		"one that is again too narrow":   {func(s *scene) { s.rescore(s.narrow(), everyone[5:]) }, promises{RescoredOnce}},
+		"one that is again too narrow":   {func(s *scene) { s.rescore(s.narrow(), everyone[5:]) }, promises{RescoredOnce, RescoredSoon}},
 		"a second try for a whole score": {func(s *scene) { s.rescore(s.score(10, 11, 12, everyone), everyone) }, promises{RescoredOnce}},
 		"a third try":                    {func(s *scene) { s.rescore(s.rescore(s.narrow(), everyone), everyone) }, promises{RescoredOnce}},
 		"a second score that is slow":    {play: func(s *scene) { s.narrow(); s.rescoringDelay = 25 }},

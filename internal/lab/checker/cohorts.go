@@ -145,8 +145,15 @@ func (p *Panel) couldCover(cohort, sick group, earlier, cells []group) bool {
 func (q *inquiry) checkCohorts(p *Panel) {
 	sealed, leaked := q.Ledger.sealedOn(p), q.Ledger.leakOn(p)
 	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(p, sealed)
+	bases := slices.DeleteFunc(slices.Clone(p.Bases), func(base *wire.Base) bool { return timeOf(base.Began).Before(q.Start) })
 	patched, beforePatches := false, cells // the ledger's cells never join, so these can always be left out
 	for _, t := range sealed {
+		for ; len(bases) > 0 && bases[0].Began.GetHeight() <= t.Seal.At.GetHeight(); bases = bases[1:] {
+			if !patched {
+				cells = q.splitFor(p, bases[0], cells)
+				beforePatches = cells
+			}
+		}
 		cohort := q.Ledger.cohortOn(p, t)
 		if len(cohort) < p.k() {
 			q.broken(AtLeastK, "tally %d covers %d hospitals, and K is %d", t.Number, len(cohort), p.k())
@@ -159,7 +166,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			return len(in) > 0 && len(out) > 0 && !(p.mayBeCell(in) && p.mayBeCell(out))
 		})
 		isSick := func(seat uint32) bool {
-			return slices.ContainsFunc(away, func(f Fault) bool {
+			return q.Ledger.isKeptOut(t, p.Seats[seat].Hospital) || slices.ContainsFunc(away, func(f Fault) bool {
 				return f.Node == p.Seats[seat].Hospital && f.overlaps(timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack))
 			})
 		}
@@ -202,6 +209,29 @@ func (q *inquiry) checkCohorts(p *Panel) {
 			q.broken(leaked, "the sums of %s can be combined so that %s holds over 75%% of the records that another hospital's own leave", p.Name, name)
 		}
 	}
+}
+
+// splitFor follows the cells through a new base, which may split them though no sum is ever made over it. One that takes a patch changes nothing until then.
+func (q *inquiry) splitFor(p *Panel, base *wire.Base, cells []group) (next []group) {
+	var needless group
+	for _, cell := range cells {
+		in, out := cell.divide(group(base.Seats).has)
+		switch {
+		case len(in) == 0 || len(out) == 0:
+			next = append(next, cell)
+		case p.mayBeCell(in) && p.mayBeCell(out):
+			next = append(next, in, out)
+		default:
+			return cells
+		}
+		if sick, healthy := out.divide(func(seat uint32) bool { return slices.Contains(p.keptOut[base.Epoch], p.Seats[seat].Hospital) }); p.couldKeep(cell, in, sick) {
+			needless = append(needless, healthy...)
+		}
+	}
+	if needless != nil {
+		q.broken(HealthyKeepPlace, "epoch %d of %s leaves out %v, which is more than the absence of %v requires", base.Epoch, p.Name, p.names(needless), p.keptOut[base.Epoch])
+	}
+	return next
 }
 
 // absences lengthens each fault by the time that a hospital takes to return. By the rule on absence, one that stalled

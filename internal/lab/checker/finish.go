@@ -134,7 +134,7 @@ func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 		p := &Panel{Name: testPanel(planned.Name)}
 		l.Panels[p.Name] = p
 		work.Go(func() error {
-			return fromAny(ctx, w.observers, i, func(o *observer) error { return o.readChallenge(ctx, planned.Name, p) })
+			return errors.Join(fromAny(ctx, w.observers, i, func(o *observer) error { return o.readChallenge(ctx, planned.Name, p) }), w.readBases(ctx, planned.Name, p, l.Top))
 		})
 	}
 	l.Tallies, l.Lies = make([]*wire.Tally, agenda.Tallies), make([]*wire.Lie, directory.Lies)
@@ -160,6 +160,19 @@ func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 	}
 	l.tieHistories(w.Plan.Challenges)
 	return l, w.readTraining(ctx, l)
+}
+
+// readBases gives p those that had begun by a checkpoint.
+func (w *Watcher) readBases(ctx context.Context, challenge string, p *Panel, top *wire.Checkpoint) error {
+	for epoch := uint32(1); ; epoch++ {
+		base, exists := new(wire.Base), false
+		query := &wire.Query{About: &wire.Query_Base{Base: &wire.BaseQuery{Challenge: challenge, Epoch: epoch}}}
+		err := w.readAny(ctx, int(epoch), query, func(s *state) { exists = s.read(base, "epoch/%s/%d", p.Name, epoch) })
+		if err != nil || !exists || base.Began.GetHeight() > top.Height {
+			return err
+		}
+		p.Bases = append(p.Bases, base)
+	}
 }
 
 // asOf returns a tally as it must have stood at a height, which is nil before it was saved.

@@ -126,6 +126,10 @@ type Panel struct {
 	Rows    [][]byte // a test panel's board, which may go on beyond the ledger's top
 
 	RowsHeight uint64 // at which the rows were read
+	// Bases are a test panel's, from epoch 1.
+	Bases []*wire.Base
+
+	keptOut map[uint32][]string // by epoch, the hospitals that its base lacks for an absence of their own
 }
 
 // A Finding is one breach of a promise.
@@ -171,16 +175,18 @@ const (
 
 // The promises about noise, samples, bins, second scores, shared records, large models and changes of members, which it guards too.
 const (
-	NoiseAsSaid   Promise = 82
-	FreshCoin     Promise = 83
-	BudgetHolds   Promise = 85
-	FreshNoise    Promise = 88
-	SampleAsSaid  Promise = 90
-	OneCoin       Promise = 91
-	RescoredOnce  Promise = 110
-	OwnBins       Promise = 112
-	RescoredSoon  Promise = 114
-	OneHistory    Promise = 220
-	OwnFile       Promise = 222
-	MembersChange Promise = 480
+	NoiseAsSaid        Promise = 82
+	FreshCoin          Promise = 83
+	BudgetHolds        Promise = 85
+	FreshNoise         Promise = 88
+	SampleAsSaid       Promise = 90
+	OneCoin            Promise = 91
+	RescoredOnce       Promise = 110
+	RankedTogether     Promise = 61
+	NarrowIsLastResort Promise = 37
+	OwnBins            Promise = 112
+	RescoredSoon       Promise = 114
+	OneHistory         Promise = 220
+	OwnFile            Promise = 222
+	MembersChange      Promise = 480
 )

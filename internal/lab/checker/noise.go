@@ -45,14 +45,14 @@ func (l *Ledger) tableCounts(t *wire.Tally) []uint64 {
 	return counts
 }
 
-// noiseSize returns the share of the budget that each submission reserves, and the width of its noise.
-func (p *Panel) noiseSize() (share uint64, width uint32) {
+// noiseSize returns the share of the budget that each submission reserves, and the width of its noise on a base of so many hospitals.
+func (p *Panel) noiseSize(hospitals int) (share uint64, width uint32) {
 	noise := p.Spec.GetNoise()
 	if noise == nil {
 		return 0, 0
 	}
-	share = min(100*p.ownBudget()/(105*uint64(noise.Teams)*uint64(noise.ScoresPerTeam)), p.ownBudget()/16)
-	return share, p.widthFor(share, len(p.Seats))
+	share = min(100*p.ownBudget()/(uint64(noise.Teams)*max(105*uint64(noise.ScoresPerTeam), 100*uint64(noise.ScoresPerTeam+noise.FundPerTeam))), p.ownBudget()/16)
+	return share, p.widthFor(share, hospitals)
 }
 
 // widthFor returns the least width at which a share pays for nine tenths of so many hospitals.
@@ -75,9 +75,14 @@ func (p *Panel) mayBeWidened(t *wire.Tally, width uint32) bool {
 
 // checkNoise holds a test panel's scores to the noise that its terms call for.
 func (q *inquiry) checkNoise(p *Panel) {
-	share, width := p.noiseSize()
 	var sealed []*wire.Tally
 	for _, t := range q.Ledger.scores() {
+		share, width := p.noiseSize(len(p.Seats))
+		for _, base := range p.basesAt(t.Saved) { // of which there are two only in the block that begins an epoch
+			if _, width = p.noiseSize(len(base.Seats)); width == t.NoiseWidth {
+				break
+			}
+		}
 		switch {
 		case t.Panel != p.Name:
 		case t.Reserved != share || (t.Widenings == 0 && t.NoiseWidth != width) || (t.Widenings > 0 && !p.mayBeWidened(t, width)):

@@ -32,7 +32,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 	if !*planted {
 		t.Skip("run make test-planted")
 	}
-	guarded := []Promise{NoiseAsSaid, FreshCoin, BudgetHolds, FreshNoise, SampleAsSaid, OneCoin, RescoredOnce, OwnBins, RescoredSoon, OneHistory, OwnFile, MembersChange}
+	guarded := []Promise{NoiseAsSaid, FreshCoin, BudgetHolds, FreshNoise, SampleAsSaid, OneCoin, RescoredOnce, RankedTogether, NarrowIsLastResort, OwnBins, RescoredSoon, OneHistory, OwnFile, MembersChange}
 	for p := range JobsGoOn + 1 {
 		guarded = append(guarded, p)
 	}

@@ -45,6 +45,7 @@ func newScene() *scene {
 	for _, seat := range everyone {
 		s.panel.Seats = append(s.panel.Seats, &wire.Seat{Hospital: fmt.Sprint("h", seat), Records: 100})
 	}
+	s.epoch(0, everyone)
 	for height := range uint64(sceneLength) {
 		s.Ledger.Blocks = append(s.Ledger.Blocks, &wire.Block{Height: height + 1, TimeMs: s.moment(height + 1).TimeMs, Entries: [][]byte{[]byte("refused")}})
 	}
@@ -57,6 +58,11 @@ func (s *scene) at(seconds uint64) time.Time {
 
 func (s *scene) moment(height uint64) *wire.Moment {
 	return &wire.Moment{Height: height, TimeMs: s.at(height).UnixMilli()}
+}
+
+// epoch begins one over these seats.
+func (s *scene) epoch(height uint64, seats group) {
+	s.panel.Bases = append(s.panel.Bases, &wire.Base{Epoch: uint32(len(s.panel.Bases) + 1), Seats: seats, Began: s.moment(height)})
 }
 
 func (s *scene) fault(node string, do workload.Action, from, to uint64) {
@@ -268,7 +274,8 @@ func (s *scene) editRow(edit func(*wire.Row)) {
 func (s *scene) brokenPromises() (broken []Promise, findings []Finding) {
 	s.rescoreTheRest()
 	s.Ledger.Top = s.checkpoint(sceneLength)
-	findings = s.Check()
+	// These scenes have no time to wait for a hospital's return. TestEpochs judges that.
+	findings = slices.DeleteFunc(s.Check(), func(f Finding) bool { return f.Promise == NarrowIsLastResort })
 	for _, f := range findings {
 		broken = append(broken, f.Promise)
 	}
@@ -338,7 +345,7 @@ func (s *scene) republish(t *wire.Tally) {
 // reuse adds a later challenge on the same records, with its seats in the opposite order.
 // It has a seal over each of these cohorts, which are given in the first one's seats.
 func (s *scene) reuse(cohorts ...group) {
-	later := &Panel{Name: "later/test", Spec: proto.CloneOf(s.panel.Spec), Seats: slices.Clone(s.panel.Seats)}
+	later := &Panel{Name: "later/test", Spec: proto.CloneOf(s.panel.Spec), Seats: slices.Clone(s.panel.Seats), Bases: s.panel.Bases}
 	slices.Reverse(later.Seats)
 	later.Spec.Name, s.Ledger.Panels[later.Name] = "later", later
 	s.Ledger.tieHistories([]workload.Challenge{{Name: "later", SameRecordsAs: "c"}})

@@ -65,7 +65,7 @@ HEAVY := $(call listed,tools/heavy-tests.txt)
 # Every package but those that build the programs and run them. The slowest start first.
 UNITS = $$(go list ./internal/client ./internal/eval/sandbox ./internal/ledger/... ./internal/member/... ./internal/hospital/... ./... | grep -v -e /lab/e2e -e /lab/operator)
 # These start no goroutine, so the race detector would only slow their sweeps down. Every other package runs under it.
-SEQUENTIAL := /internal(/ledger(/.*)?|/eval/(challenge|metrics|quantize|trial)|/crypto/(dkg/dkgprover|intmodel))?$$
+SEQUENTIAL := /internal(/ledger(/.*)?|/lab/season|/eval/(challenge|metrics|quantize|trial)|/crypto/(dkg/dkgprover|intmodel))?$$
 
 # These limits end a hang, and are none on speed. They are for 32 cores, and grow on fewer.
 # A Go package that passes its limit names the tests that still run, and prints their stacks, as does a Python test or example.
@@ -301,6 +301,12 @@ SCHEDULES ?= 10000
 test-simulation:
 	go test ./internal/ledger/simulation -run TestSchedules -v -timeout 0 -schedules $(SCHEDULES)
 	go test ./internal/verify/receipt -run TestAnyChangedByte -every-byte
+
+# A challenge of half a year on the ledger's rules, in virtual time. The largest takes about half an hour, and 6 GB.
+HOSPITALS ?= 40,250,1000
+.PHONY: test-season
+test-season:
+	go test ./internal/lab/season -run TestAHalfYear -v -timeout 0 -hospitals $(HOSPITALS)
 
 # Joint training on the digits with real nodes, and then the tables of docs/reference/training.md.
 .PHONY: test-training

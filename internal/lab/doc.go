@@ -11,6 +11,7 @@
 //	floor     times our evaluator of integer models alone, which is the least that a score could cost
 //	probe     a hostile team, which tries to read patients' records from its scores
 //	checker   the history checker, which holds what clients saw against docs/promises.md
+//	season    half a year of absent and lying hospitals, on the ledger's rules in virtual time
 //	golden    a ledger and receipts that earlier code made, and that all later code must accept
 //	e2e       the end-to-end tests
 package lab

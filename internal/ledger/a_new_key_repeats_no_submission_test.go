@@ -45,7 +45,7 @@ func TestATeamThatIsBackUnderANewKeyHasItsScoresMadeAgain(t *testing.T) {
 	s.comeBack(10)
 	s.settle()
 	for _, number := range numbers {
-		if status := s.status(number); status.RescoredAs != 0 || status.RescoreDue {
+		if status := s.status(number); status.RescoredAs != 0 || status.Standing == ledger.AgainDue {
 			t.Fatalf("submission %d of a revoked team is scored again", number)
 		}
 	}

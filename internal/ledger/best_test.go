@@ -89,8 +89,8 @@ func (r *race) rest(d time.Duration) {
 
 // first returns the board's first group, and the submission that ranks each team there.
 func (r *race) first() (board.Group, map[string]uint64) {
-	settled := lt.Must(r.View().SettledCohort("sepsis"))
-	group, by := board.New(lt.Must(r.View().Challenge("sepsis")).Spec, r.scores, false).Settled(settled).Groups[0], map[string]uint64{}
+	base := lt.Must(board.BaseOf(r.View().View, "sepsis"))
+	group, by := board.New(lt.Must(r.View().Challenge("sepsis")).Spec, r.scores, false).On(base).Groups[0], map[string]uint64{}
 	for _, s := range slices.Backward(group.Scores) {
 		by[s.Team] = cmp.Or(s.Rescores, s.Tally)
 	}

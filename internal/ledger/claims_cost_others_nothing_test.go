@@ -41,7 +41,7 @@ func TestOneTeamsFailingModelsDoNotHoldUpOtherTeamsSecondScores(t *testing.T) {
 	wantScoredAgain(sound)
 
 	// The claims may have been lies, so ada has lost nothing.
-	if !s.status(failing[9]).RescoreDue {
+	if s.status(failing[9]).Standing != ledger.AgainDue {
 		t.Error("the last of the failing models has lost its place in the queue")
 	}
 	for range 10 {

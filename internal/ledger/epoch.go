@@ -149,7 +149,7 @@ func (s *step) nameBase(name string, seats []uint32, tolerance uint64) {
 	epochs, turns := state.Epochs.Edit(s.View, name), state.Turns.Edit(s.View, name)
 	epochs.Current = &wire.Base{Epoch: epochs.Current.GetEpoch() + 1, Seats: seats, Tolerance: tolerance, Began: s.now()}
 	state.EpochBases.Put(s.View, state.PairID(name, state.NumberID(epochs.Current.Epoch)), epochs.Current)
-	if epochs.Ranked == nil || len(turns.Teams) == 0 {
+	if epochs.Ranked == nil || (len(turns.Teams) == 0 && !epochs.Result) {
 		epochs.Ranked = epochs.Current
 	}
 	turns.Reviewed = 0
@@ -209,19 +209,6 @@ func (s *step) noteClose(challenge string) {
 	if s.baseOf(name).Tolerance > 0 {
 		s.reviewBase(name)
 	}
-}
-
-// SettledCohort returns the hospitals of the base on which a challenge's board ranks.
-func (v *View) SettledCohort(challenge string) (hospitals []string, err error) {
-	defer state.Catch(&err)
-	if err := state.CheckMigrated(v.At()); err != nil {
-		return nil, err
-	}
-	name := form.TestPanel(challenge)
-	for _, seat := range state.Epochs.Get(v, name).GetRanked().GetSeats() {
-		hospitals = append(hospitals, state.Panels.Must(v, name).Seats[seat].Hospital)
-	}
-	return hospitals, nil
 }
 
 // RanksEveryBest reports whether a closed challenge's board has every score that it will get.

@@ -98,7 +98,7 @@ func TestAPanelHasTwoPatchesForAbsencesThatLeaveItUnderHalf(t *testing.T) {
 		if len(s.patches()) > 0 {
 			t.Errorf("without %v there is a patch within a minute", away)
 		}
-		s.wait(15*time.Second, nil)
+		s.wait(25*time.Second, nil)
 		if later := s.scoreAmong("ada", firstSeats(15, away...)); len(s.Tally(later).GetSeal().GetCohort()) != 10 || !s.sealed(first)() || s.epochs().Current.Epoch != 1 {
 			t.Errorf("without %v a score covers %v, in epoch %d", away, s.Tally(later).GetSeal().GetCohort(), s.epochs().Current.Epoch)
 		}
@@ -107,7 +107,7 @@ func TestAPanelHasTwoPatchesForAbsencesThatLeaveItUnderHalf(t *testing.T) {
 	for i := range 5 {
 		away := []uint32{a[i], b[(i+1)%5]}
 		s.scoreAmong("ada", firstSeats(15, away...))
-		s.wait(15*time.Second, nil)
+		s.wait(25*time.Second, nil)
 		s.scoreAmong("bob", firstSeats(15, away...))
 		s.wait(time.Second, nil, away...)
 		s.serve(nil, firstSeats(15)...)
@@ -158,7 +158,7 @@ func TestOneHospitalKeepsARivalUnrankedForNoLongerThanThePatience(t *testing.T) 
 
 // Its team could have built it to fail there.
 func TestAnUnprovedModelPutsNoHospitalOutOfTheBase(t *testing.T) {
-	s := newStage(10, shortTimers)
+	s := newStage(10, func(spec *wire.ChallengeSpec) { spec.SilenceMs, spec.StallMs, spec.PatienceMs = 2000, 5000, 20_000 })
 	fails := func(seat uint32, t *wire.Tally) bool { return seat == 9 && t.Rescores != 0 }
 	number := s.saveWithout(10, 9)
 	s.wait(time.Minute, s.sealed(number))

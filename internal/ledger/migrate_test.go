@@ -163,7 +163,7 @@ func TestOnlyTheFirstBlockAfterARecoveryRunsOnOldState(t *testing.T) {
 		if _, err := ledger.Apply(s.Store, s.At, &wire.Block{Height: s.At.Height + 1}); !errors.Is(err, ledger.ErrOldRules) {
 			t.Errorf("another block gives %v", err)
 		}
-		_, unranked := s.View().SettledCohort("sepsis")
+		_, unranked := s.View().EpochsOf("sepsis")
 		for _, err := range []error{ledger.Try(s.Store, s.At, entry), s.refusal("ada"), unranked} {
 			if wire.ReasonOf(err) != wire.Reason_REASON_NOT_OPEN {
 				t.Errorf("before the migration, a request gets %v", err)
@@ -271,7 +271,7 @@ func TestWorkOfVersion1KeepsItsFiguresAndLaterWorkTakesTheNewest(t *testing.T) {
 	})
 }
 
-func (s *stage) settled() []string { return lt.Must(s.View().SettledCohort("sepsis")) }
+func (s *stage) settled() []uint32 { return s.epochs().GetRanked().GetSeats() }
 
 // F100. Members find only now that ada's best is its first. After that, one hospital is revoked and five join.
 func TestAClosedResultStandsAfterAMigration(t *testing.T) {

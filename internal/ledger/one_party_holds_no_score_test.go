@@ -53,7 +53,7 @@ func TestOneLiarCannotHoldAModelThatOthersHaveOverrunAndFinished(t *testing.T) {
 			t.Fatalf("after %d overruns, one claim still holds the score: %s", honest, whyItWaits(s.Consortium, number))
 		}
 		s.PretendToPublish(number)
-		if status := s.status(number); !status.RescoreDue && status.RescoredAs == 0 {
+		if status := s.status(number); status.Standing != ledger.AgainDue && status.RescoredAs == 0 {
 			t.Errorf("after %d overruns, one claim has cost the submission its second score", honest)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Suspension, Key, Board, SettledCohort, RanksEveryBest, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
+//	challenge   Challenge, Suspension, Key, Board, EpochsOf, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party

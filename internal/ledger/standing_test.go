@@ -106,7 +106,7 @@ func (c *contest) ranked() (atAll, byBest int, lead board.Group) {
 	for _, s := range c.scores {
 		best[s.Team] = max(best[s.Team], accuracyPerMille(cmp.Or(s.Rescores, s.Tally)))
 	}
-	lead = board.New(c.spec, c.scores, false).Settled(lt.Must(c.View().SettledCohort(c.spec.Name))).Groups[0]
+	lead = board.New(c.spec, c.scores, false).On(lt.Must(board.BaseOf(c.View().View, c.spec.Name))).Groups[0]
 	for _, s := range lead.Scores {
 		shown[s.Team] = max(shown[s.Team], accuracyPerMille(cmp.Or(s.Rescores, s.Tally)))
 	}

@@ -105,7 +105,7 @@ func (w *world) boardOf(spec *wire.ChallengeSpec) *board.Board {
 			scores = append(scores, s)
 		}
 	}
-	return board.New(&wire.ChallengeSpec{Name: spec.Name, Targets: spec.Targets, RankBy: "accuracy", StallMs: spec.StallMs}, scores, false).Settled(lt.Must(w.view.SettledCohort(spec.Name)))
+	return board.New(&wire.ChallengeSpec{Name: spec.Name, Targets: spec.Targets, RankBy: "accuracy", StallMs: spec.StallMs}, scores, false).On(lt.Must(board.BaseOf(w.view.View, spec.Name)))
 }
 
 // canFollow reports whether a team's best can be scored over a new cohort: the team is not revoked, the members have neither called

@@ -8,7 +8,7 @@ import pytest
 
 import tallyboard
 
-CLOSES = datetime(2030, 6, 1, 17, tzinfo=UTC)
+CLOSES = datetime(2130, 6, 1, 17, tzinfo=UTC)
 
 
 @pytest.mark.parametrize(("records", "has_board"), [(7000, False), (2_000_000, True)])

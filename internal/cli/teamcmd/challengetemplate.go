@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,9 @@ with as many scores as half of those records can afford, or else none, and ends 
 			p.Closes = new(challenge.Time)
 			if err := p.Closes.UnmarshalTOML(*closes); err != nil {
 				return fmt.Errorf("--closes: %w", err)
+			}
+			if p.Closes.Before(time.Now()) {
+				return fmt.Errorf("--closes: %s has passed", *closes)
 			}
 		}
 		text := challenge.Template

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -53,6 +54,8 @@ type ExpectedError struct {
 	FinalNoise *float64 `json:"final_noise,omitempty"`
 }
 
+var errTooManyToSeal = fmt.Errorf("a sealed final has at most %d million records, and so many rank well without one", tally.MaxCount/privacy.StudyUnit/1_000_000)
+
 // NewForecast returns the forecast for a checked spec with noise.
 func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 	switch {
@@ -64,8 +67,8 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 		return nil, errors.New("give the spread as a standard deviation of the teams' true figures, such as 0.01")
 	case p.Hospitals < int(spec.MinHospitals) || p.Hospitals > 1<<20:
 		return nil, fmt.Errorf("a score takes at least %d hospitals; give how many you expect", spec.MinHospitals)
-	case spec.SealedFinal && p.Records > form.MostRecordsInAll(spec, p.Hospitals) && len(form.Layout(spec).Sums()) == 0:
-		return nil, fmt.Errorf("a sealed final has at most %d records, and so many need none", form.MostRecordsInAll(spec, p.Hospitals))
+	case spec.SealedFinal && p.Records > tally.MaxCount/privacy.StudyUnit:
+		return nil, errTooManyToSeal
 	case spec.Noise.Study && p.Records > form.MostRecordsInAll(spec, p.Hospitals) && len(form.Layout(spec).Sums()) == 0:
 		return nil, fmt.Errorf("a study has at most %d records; allow %d scores or more", form.MostRecordsInAll(spec, p.Hospitals), privacy.FewestScores)
 	case p.Records > form.MostRecordsInAll(spec, p.Hospitals):

@@ -133,7 +133,7 @@ func (f *Forecast) Words(rankBy string) string {
 	if f.TooNoisy {
 		verdict = fmt.Sprintf("WARNING: these terms do not suit %d records.", f.Records)
 	}
-	if o := f.Final; f.TooNoisy && f.Board == nil && o.Tau > 0 { // noise goes as the root of the teams, over the records
+	if o := f.Final; f.TooNoisy && f.Board == nil && o.Tau > 0 && f.teams > 1 { // noise goes as the root of the teams, over the records
 		sentences = append(sentences, fmt.Sprintf("A tau of %g takes %.1f times the records, or %.0f%% of the teams.", LeastTau, math.Ceil(10**o.Noise/o.Spread)/10, math.Floor(100*math.Pow(o.Spread / *o.Noise, 2))))
 	}
 	return strings.Join(slices.Insert(sentences, 0, verdict), " ")

@@ -3,6 +3,7 @@ package challenge
 import (
 	"cmp"
 	_ "embed"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -52,6 +53,9 @@ func (p Plan) Template() (string, *Proposal, error) {
 	if !known {
 		return "", nil, fmt.Errorf("the kind of target is one of %q, not %q", slices.Sorted(maps.Keys(exampleTargets)), p.Target)
 	}
+	if p.Target == "classes" && p.Prevalence > 0.34 {
+		return "", nil, errors.New("with more than two classes, give the prevalence of the rarest, which is at most a third")
+	}
 	text, f := targetLines.ReplaceAllLiteralString(Template, targets), File{}
 	if _, err := toml.Decode(text, &f); err != nil {
 		panic(err) // it is our own
@@ -93,7 +97,7 @@ func (p Plan) Template() (string, *Proposal, error) {
 		terms, why = f.proposal(p.Population, "", 0), "afford no leaderboard. Entries are saved, and a sealed final scores each team once, on all of them"
 	}
 	if terms == nil {
-		return "", nil, fmt.Errorf("no terms can score %d teams on %d records", p.Teams, p.Records)
+		return "", nil, fmt.Errorf("no terms can score %d teams on %d records: %w", p.Teams, p.Records, errTooManyToSeal)
 	}
 	lines = slices.Concat([]string{fmt.Sprintf("# %d records %s.", p.Records, why)}, terms.Lines, lines)
 	return termsLines.ReplaceAllLiteralString(text, strings.Join(lines, "\n")), terms, nil

@@ -15,6 +15,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 )
 
+// progressGap is the least time between two lines on how far the hospitals have come.
+const progressGap = 3 * time.Second
+
 // WaitFinal returns a final's board, once the receipt of every finalist is checked. It calls progress when there is news, and keep with each receipt,
 // one call at a time. It does not wait for a finalist that the final was sealed without, and tells progress why that has no score.
 func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(string), keep func(*Receipt) error) (*board.Board, error) {
@@ -56,7 +59,7 @@ func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(
 
 // waitUntilSealed returns a final once it has its cohort, or has no finalist left.
 func (c *Client) waitUntilSealed(ctx context.Context, challenge string, progress func(string)) (*Final, error) {
-	for last := ""; ; {
+	for last, told := "", (time.Time{}); ; {
 		final, err := c.Final(ctx, challenge)
 		if err != nil {
 			return nil, err
@@ -77,8 +80,8 @@ func (c *Client) waitUntilSealed(ctx context.Context, challenge string, progress
 		if err != nil || words == "" {
 			return final, err
 		}
-		if words != last {
-			last = words
+		if words != last && time.Since(told) >= progressGap {
+			last, told = words, time.Now()
 			progress(words)
 		}
 		wait.For(ctx, min(max(pause, time.Second), 10*time.Second)) // this clock may be slow, and the close can be put off
@@ -98,12 +101,13 @@ func (c *Client) FinalProgress(ctx context.Context, final *Final) (string, error
 		if status.Held != "" {
 			return status.Held, nil
 		}
+		// One member's word is enough for these, which decide nothing. At a close every team may be asking.
 		hospitals := make([]*wire.Hospital, len(final.Panel.Seats))
 		var reading errgroup.Group
 		reading.SetLimit(16)
 		for i, seat := range final.Panel.Seats {
 			reading.Go(func() (err error) {
-				hospitals[i], err = lookUp(ctx, c, &wire.Query{About: &wire.Query_Hospital{Hospital: seat.Hospital}},
+				hospitals[i], err = lookUpFact(ctx, c, &wire.Query{About: &wire.Query_Hospital{Hospital: seat.Hospital}},
 					func(v *ledger.View) (*wire.Hospital, error) { return v.Hospital(seat.Hospital) })
 				return err
 			})

@@ -125,7 +125,11 @@ func (c *Client) VoidJobs(ctx context.Context) error {
 }
 
 func (c *Client) void(ctx context.Context, subject *wire.Subject) error {
-	place, err := c.nextPlace(ctx, c.key, subject, lookUp)
+	return c.voidAs(ctx, c.key, subject)
+}
+
+func (c *Client) voidAs(ctx context.Context, author *identity.Key, subject *wire.Subject) error {
+	place, err := c.nextPlace(ctx, author, subject, lookUp)
 	if err != nil {
 		return err
 	}

@@ -232,16 +232,29 @@ func TestARequestThatTimedOutUndoesNoLaterOne(t *testing.T) {
 	base := busyLedger()
 	approved, fresh := base.HospitalMotion("approved"), base.HospitalMotion("fresh")
 	base.Accept(base.Approve(0, approved))
+	sealed := base.NoisySpec("cup", 2, 0)
+	sealed.ClosesMs, sealed.FinalPatienceMs, sealed.SealedFinal, sealed.NoBoard = base.At.TimeMs+3_600_000, sealed.StallMs, true, true
+	base.Launch(sealed, nil, "ada")
+	older := base.Save("ada", "cup", "older")
+	base.Save("ada", "cup", "saved")
+	entering := func(model string) call {
+		return func(ctx context.Context, cl *client.Client) error {
+			return second(cl.Send(ctx, base.Key("ada"), "cup", []byte(model), new(wire.Bins), ""))
+		}
+	}
 	for name, test := range map[string]struct {
 		party          string
 		earlier, later call
 	}{
-		"a choice":            {"ada", choosing(2), choosing(1)},
-		"a draft":             {"bob", sending(base, "bob", "draft"), sending(base, "bob", "best")},
-		"a withdrawal":        {"m0", withdrawing(approved), approving(approved)},
-		"an approval":         {"m0", approving(fresh), withdrawing(fresh)},
-		"a change of members": {"m0", approving(lt.ChangeMotion(base.Replacement(3, 4))), approving(lt.ChangeMotion(base.Replacement(3, 5)))},
-		"a policy":            {"h0", settingPolicy(new(wire.Policy)), settingPolicy(&wire.Policy{AnyTeam: true, ExactSums: true})},
+		"a choice":                   {"ada", choosing(2), choosing(1)},
+		"a draft":                    {"bob", sending(base, "bob", "draft"), sending(base, "bob", "best")},
+		"a draft for a sealed final": {"ada", entering("draft"), entering("best")},
+		"one before a repeat":        {"ada", entering("draft"), entering("saved")},
+		"a choice before an entry":   {"ada", choosing(older), entering("best")},
+		"a withdrawal":               {"m0", withdrawing(approved), approving(approved)},
+		"an approval":                {"m0", approving(fresh), withdrawing(fresh)},
+		"a change of members":        {"m0", approving(lt.ChangeMotion(base.Replacement(3, 4))), approving(lt.ChangeMotion(base.Replacement(3, 5)))},
+		"a policy":                   {"h0", settingPolicy(new(wire.Policy)), settingPolicy(&wire.Policy{AnyTeam: true, ExactSums: true})},
 		"a job": {"ada", // F301
 			func(ctx context.Context, cl *client.Client) error {
 				return second(cl.Train(ctx, lt.JobSpec("sepsis", 2, 0)))

@@ -65,11 +65,12 @@ type Status struct {
 	// KeptOut is as in [ledger.Status].
 	KeptOut wire.Grounds `json:"-"`
 
-	at      mark     // the checkpoint that proves it
-	dropped error    // why it will never be scored
-	cohort  []uint32 // its seats, once it is sealed
-	sealed  [][]byte // the hashes of the cohort's reports, once there is one
-	counts  []uint64 // once they are published
+	signedUs int64    // as in the submission that was saved
+	at       mark     // the checkpoint that proves it
+	dropped  error    // why it will never be scored
+	cohort   []uint32 // its seats, once it is sealed
+	sealed   [][]byte // the hashes of the cohort's reports, once there is one
+	counts   []uint64 // once they are published
 }
 
 // Submit is [Client.SubmitWithBins] with the bins waived, so that the score has no figure that needs them.
@@ -143,6 +144,13 @@ func (c *Client) sendAsItIs(ctx context.Context, team *identity.Key, challenge s
 	if status.InferenceDue {
 		c.HoldModel(model)
 	}
+	// One that was saved before has used up no number. Another, whose call timed out, could still displace it from a sealed final.
+	if spec, err := c.anyTerms(ctx, challenge); err == nil && spec.SealedFinal && status.Final != nil && status.signedUs != submission.SignedUs {
+		if err := c.voidAs(ctx, team, ledger.SubjectOfSubmission(spec, submission, id)); err != nil {
+			return nil, err
+		}
+		return c.Status(ctx, status.ID)
+	}
 	if height, err := present(); err != nil || status.Height < height {
 		// A state proof of any age proves that it is saved, but not how far it has come.
 		return c.Status(ctx, status.ID)
@@ -163,7 +171,7 @@ func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submis
 	if earlier, err := c.withSameBoardBins(ctx, team, spec, submission); earlier != nil || err != nil {
 		return earlier, err
 	}
-	subject := ledger.SubjectOfSubmission(id)
+	subject := ledger.SubjectOfSubmission(spec, submission, id)
 	life, u := lifetime{client: c}, c.newUpload(ctx, team, model, submission.Model)
 	place, err := c.nextPlace(ctx, team, subject, lookUpFact) // an old number is only refused
 	days := []uint32{submission.Day}                          // for which it has been signed
@@ -317,6 +325,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		InferenceDue: t.Proof != nil,
 		Previous:     t.Previous,
 		KeptOut:      s.KeptOut,
+		signedUs:     s.Submission.SignedUs,
 		at:           markOf(v.At()),
 		dropped:      state.WasDropped(t),
 		cohort:       t.Seal.GetCohort(),

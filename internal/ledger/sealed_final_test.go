@@ -173,16 +173,16 @@ func TestASuspendedBoardTakesSubmissionsForAFinalThatCanRun(t *testing.T) {
 func TestNoClockDecidesWhichModelGoesToASealedFinal(t *testing.T) {
 	c := lt.New(4)
 	c.Launch(sealedSpec(c, "sepsis", 0), equalSets(5, 100), "ada")
-	isSaved := func(follows uint64, signedUs int64) bool {
-		sent := &wire.Submission{Challenge: "sepsis", Model: wire.Hash(fmt.Append(nil, signedUs)), Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs), Sequence: 1, Follows: follows, SignedUs: signedUs}
+	isSaved := func(sequence uint64, signedUs int64) bool {
+		sent := &wire.Submission{Challenge: "sepsis", Model: wire.Hash(fmt.Append(nil, signedUs)), Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs), Sequence: sequence, SignedUs: signedUs}
 		before := lt.Must(c.View().Agenda()).Tallies
 		c.Block(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Key("ada").Sign(c.Trust.ID, sent)}}, ClockMs: c.At.TimeMs})...)
 		return lt.Must(c.View().Agenda()).Tallies > before
 	}
-	if !isSaved(0, 100) || isSaved(0, 101) {
+	if !isSaved(1, 100) || isSaved(1, 101) {
 		t.Error("one that timed out, from a clock that was ahead, displaces the one that was sent after it")
 	}
-	if !isSaved(1, 50) {
+	if !isSaved(2, 50) {
 		t.Error("a later one from a slow clock is refused")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -102,6 +103,11 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium, refusals *local.R
 	running.Refusals = refusals
 	for _, n := range c.Members {
 		running.Pages = append(running.Pages, pages[slices.Index(founders, n)])
+	}
+	if a.JSON && running.Refusals != nil { // a script would not look for it there, and its scores may cover few of the records
+		for _, panel := range slices.Sorted(maps.Keys(running.Refusals.TooLarge)) {
+			a.Note("warning: in %s, %s.", panel, running.Refusals.TooLarge[panel])
+		}
 	}
 	if err := a.Print(running, running.write); err != nil {
 		return err

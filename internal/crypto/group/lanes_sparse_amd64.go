@@ -15,7 +15,7 @@ import (
 func planSparseInLanes(s *SparseBasis, length int, spans []Span) {
 	const fewestRows = 3
 	b, next := s.basis, 0
-	b.inRows.Do(func() { b.lanes.setRows(b.points) })
+	b.inRows.Do(func() { b.lanes.setRows(b.points, false) })
 	keepRows := func(to int) {
 		s.rows = append(s.rows, Span{next, to})
 		s.halves.Add(&s.halves, &b.lanes.halves[to]).Sub(&s.halves, &b.lanes.halves[next])

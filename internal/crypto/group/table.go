@@ -54,6 +54,8 @@ func bitsOf(factors []Scalar) [][]uint64 {
 // is safe for concurrent use.
 type Basis struct {
 	points []Point
+	// forBlocks means that it is only for sums with whole factors. Halving those is cheaper than halving its points.
+	forBlocks bool
 
 	// Each form is made when it is first needed. Entry 16i + k of sums adds up the points 4i + j for each bit j of k.
 	portably, inRows, singly, inWords sync.Once

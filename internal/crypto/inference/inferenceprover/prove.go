@@ -95,7 +95,7 @@ func prove(run Runner, s *inference.Statement, c *Commitment, randomness []group
 				return nil
 			}
 			// A proof that fails can show by how much, so none may leave.
-			if inference.VerifyOwn(s, proof, p.generators, cores) != nil {
+			if inference.VerifyOwn(s, proof, p.generators) != nil {
 				return ErrWitness
 			}
 			return nil

@@ -86,9 +86,12 @@ func WorkOf(m *inference.Model, records int, strides inference.Strides, operatio
 	}
 	w.Stages[Opening] = Step{
 		Serial:   time.Millisecond + 2*ofCircuit + inference.Each(points+2*len(m.Counts), 900) + inference.Each(l.JointCounts(), 200),
-		Parallel: 2*ofCircuit + inference.Each(l.Width, 2500) + inference.Each(l.Length(), 50),
+		Parallel: 2*ofCircuit + inference.Each(l.Width, 2300) + inference.Each(l.Length(), 50),
 	}
-	w.Stages[Opening].Serial += inference.Each(l.Width/opening.Blocks(l.Width), 9000)
+	if l.HalvesAnswer() {
+		w.Stages[Opening].Serial += inference.Each(l.Width/opening.Blocks(l.Width), 9000)
+		w.Stages[Opening].Parallel += inference.Each(l.Width, 700)
+	}
 	return w, nil
 }
 
@@ -118,6 +121,6 @@ func foldingWork(l *inference.Layout, assigning time.Duration) Step {
 		Serial: 300*time.Microsecond + inference.Each(len(m.Program.Wires), 20) + inference.Each(l.Chunks, 6000+inference.Each(min(words, partWords), perWord)) +
 			inference.Each(sampled, 300+inference.Each(len(m.Terms), 12)) + inference.Each(places, 16) + inference.Each(l.PageSize+l.JointCounts(), 100),
 		Parallel: inference.Each(l.Chunks, inference.Each(max(words-partWords, 0), perWord)) + inference.Each(l.Length(), 25) + inference.Each((l.Chunks-savedChunks(l))*l.Run, assigning) +
-			inference.Each(sampled, 500+inference.Each(len(m.Terms), 30)+inference.Each(m.Paths, 8)+inference.Each(len(m.Kept), 4)) + inference.Each(places, 20) + inference.Each(l.Records, inference.Each(l.Packs(), 4)),
+			inference.Each(sampled, 500+inference.Each(len(m.Terms), 30)+inference.Each(m.Paths, 14)+inference.Each(len(m.Kept), 4)) + inference.Each(places, 20) + inference.Each(l.Records, inference.Each(l.Packs(), 4)),
 	}
 }

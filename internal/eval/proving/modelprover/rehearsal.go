@@ -50,7 +50,7 @@ func NewRehearsal(ctx context.Context) (*Rehearsal, error) {
 	dense := denseModel(schema.Features)
 	evaluator, zeros, outcomes := dense.Evaluator(), make([]int32, records*features), make([]uint16, records)
 	return &Rehearsal{
-		Estimate:   Work{Work: work}.Total() * 75 / 100, // so small a proof stays in the caches, and checks itself cheaply
+		Estimate:   Work{Work: work}.Total() * 84 / 100, // so small a proof stays in the caches, and checks itself cheaply
 		Evaluation: records * dense.Time(),
 		evaluate:   func() { evaluator.Outcomes(zeros, outcomes) },
 		set:        set,

@@ -17,9 +17,10 @@ import (
 // BenchmarkStages gives the best time of each step of a proof, on as many cores as -cpu says, over its estimate.
 // A time slot is the estimate times the rehearsal's ratio, and a fifth more.
 func BenchmarkStages(b *testing.B) {
-	for _, records := range []int{534, 23_372, 467_448} {
+	for _, set := range [][2]int{{534, rushStride}, {1000, 3}, {23_372, rushStride}, {467_448, rushStride}} {
+		records := set[0]
 		b.Run(fmt.Sprint(records), func(b *testing.B) {
-			r := newRush(b, 10, records)
+			r := newRushAt(b, 10, uint32(set[1]), []int{records})
 			for arrival, name := range rushModels {
 				b.Run(name, func(b *testing.B) { r.timeStages(b, r.model(arrival), records) })
 			}

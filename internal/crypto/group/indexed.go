@@ -22,7 +22,18 @@ func NewBuckets(indices [][]uint16, n int, b *Basis) *Buckets {
 // Weigh returns, for each list, Σ factors[indices[i]]·(point i of the basis). The factors must be public.
 func (b *Buckets) Weigh(factors []Scalar) []Point {
 	sums := make([]Point, b.stride)
-	VarTimeCombine(sums, factors, b.points, b.stride)
+	// All lanes together take as long as three lists one by one, and a small hospital has fewer.
+	if lanes == nil || b.lists >= 3 {
+		VarTimeCombine(sums, factors, b.points, b.stride)
+		return sums[:b.lists]
+	}
+	own := make([]Point, len(factors))
+	for k := range b.lists {
+		for index := range own {
+			own[index] = b.points[index*b.stride+k]
+		}
+		sums[k].MultiScalarMult(factors, own)
+	}
 	return sums[:b.lists]
 }
 

@@ -64,12 +64,14 @@ func TestIndexedSums(t *testing.T) {
 		}
 		lists = append(lists, list)
 	}
-	for k, got := range NewBuckets(lists, len(factors), NewBasis(points)).Weigh(factors) {
+	got := NewBuckets(lists, len(factors), NewBasis(points)).Weigh(factors)
+	few := NewBuckets(lists[:2], len(factors), NewBasis(points)).Weigh(factors)
+	for k := range got {
 		var want, product Point
 		for i, index := range lists[k] {
 			want.Add(&want, product.ScalarMult(&factors[index], &points[i]))
 		}
-		if !got.Equal(&want) {
+		if !got[k].Equal(&want) || (k < len(few) && !few[k].Equal(&want)) {
 			t.Errorf("list %d has the wrong sum", k)
 		}
 	}

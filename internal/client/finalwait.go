@@ -45,7 +45,8 @@ func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(
 				progress(fmt.Sprintf("%s has no score: its finalist, number %d, is %s; %s", status.Team, number, status.Stage, status.Held))
 				return nil
 			}
-			if checked++; checked%max(len(final.Tallies)/10, 1) == 0 {
+			checked++
+			if checked%max(len(final.Tallies)/10, 1) == 0 {
 				progress(fmt.Sprintf("%d of %d scores are decrypted, and their receipts checked", checked, len(final.Tallies)))
 			}
 			return keep(receipt)

@@ -73,9 +73,10 @@ func TestASealedFinalRunsNothingBeforeTheCloseAndThenSpendsTheWholeBudget(t *tes
 	if panel := lt.Must(c.View().Panel("sepsis/test")); lt.Must(c.View().Board("sepsis/final")).Rows != 2 || len(panel.Patches) > 0 {
 		t.Errorf("the final's board lacks a row, or its panel is %v", panel)
 	}
-	if c.Block(lt.Each(c.Quorum(), func(m uint32) []byte {
+	c.Block(lt.Each(c.Quorum(), func(m uint32) []byte {
 		return c.Approve(m, lt.SetAsideMotion(c.Tally(latest).Id, wire.Grounds_GROUNDS_HOSTILE))
-	})...); c.Tally(latest).Dropped != nil {
+	})...)
+	if c.Tally(latest).Dropped != nil {
 		t.Error("a submission was set aside after its finalist's seal")
 	}
 	wantCleanAudit(t, c)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -42,6 +43,37 @@ func TestRecordHoldsScoresToTheirBudget(t *testing.T) {
 		findings := checks[slices.IndexFunc(checks, func(c audit.Check) bool { return c.Name == "noise" })].Findings
 		if (len(findings) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(findings), test.finding) {
 			t.Errorf("%s: the findings are %q, want %q", test.key, findings, test.finding)
+		}
+	}
+}
+
+func TestRecordHoldsASealedFinalToItsTerms(t *testing.T) {
+	c := ledgertest.New(1)
+	spec := c.NoisySpec("sepsis", 30, 0)
+	spec.ClosesMs, spec.FinalPatienceMs, spec.SealedFinal, spec.NoBoard = c.At.TimeMs+60_000, spec.StallMs, true, true
+	c.Launch(spec, slices.Repeat([]uint64{10}, 5), "ada", "bob")
+	c.Save("ada", "sepsis", "only")
+	c.Save("bob", "sepsis", "only")
+	c.BlockAt(spec.ClosesMs, 0)
+	c.Collect(3)
+	c.Collect(4)
+	narrower := changed(c.Tally(3), func(t *wire.Tally) { t.NoiseWidth -= 100; t.Seal.Cost = form.SealCost(spec, t, 5) })
+	for _, test := range []struct {
+		tally          *wire.Tally
+		check, finding string
+	}{
+		{c.Tally(3), "noise", ""},
+		{changed(c.Tally(3), func(t *wire.Tally) { t.Seal.Cost-- }), "noise", "was not charged"},
+		{narrower, "noise", "more than an equal share"},
+		{changed(c.Tally(1), func(t *wire.Tally) { t.ForFinal = false }), "finals", "only in the final"},
+		{changed(c.Tally(1), func(t *wire.Tally) { t.Seal = c.Tally(3).Seal }), "finals", "only in the final"},
+	} {
+		record := observed(c)
+		ledgertest.Must(0, record.Observe(c.At, []merkle.Write{{Key: fmt.Append(nil, merkletree.ValuePrefix, "tally/", test.tally.Number), Value: wire.Encode(test.tally)}}))
+		checks := record.Check()
+		findings := checks[slices.IndexFunc(checks, func(c audit.Check) bool { return c.Name == test.check })].Findings
+		if (len(findings) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(findings), test.finding) {
+			t.Errorf("the findings are %q, want %q", findings, test.finding)
 		}
 	}
 }

@@ -144,7 +144,8 @@ func TestATeamIsToldWhichModelCountsInASealedFinal(t *testing.T) {
 			return err
 		})
 	}
-	if ok(t, together.Wait()); c.quotaLeft(2) != ledger.DailyQuota-6 {
+	ok(t, together.Wait())
+	if c.quotaLeft(2) != ledger.DailyQuota-6 {
 		t.Errorf("after six submissions, %d are left", c.quotaLeft(2))
 	}
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -42,7 +43,7 @@ func TestNoLyingMemberChangesAHospitalsSample(t *testing.T) {
 			exposed := 0
 			collector := &coinCollector{
 				form: form, digest: digest, members: c.Trust.Latest().Members, expose: func(*wire.Signed, error) { exposed++ },
-				tosses: map[string]*tossShares{}, ahead: link.NewPoll[int, bool](2),
+				tosses: map[string]*tossShares{}, ahead: link.NewPoll[int, bool](2), known: new(knownTosses),
 			}
 			for route, reply := range slices.Insert([]*wire.Answer{c.BlockAnswer(1, 0, 1), c.BlockAnswer(1, 0, 2), c.BlockAnswer(1, 0, 3)}, place, lie) {
 				if enough, _ := collector.take(route, reply); enough != (route == 3) {
@@ -55,6 +56,31 @@ func TestNoLyingMemberChangesAHospitalsSample(t *testing.T) {
 			if collector.value != wantSample || !proto.Equal(collector.coin, wantCoin) || (exposed == 1) != (lie == falseShare) {
 				t.Errorf("with %s in place %d, the coin is %x and not %x, or %d members are exposed", name, place, collector.value, wantSample, exposed)
 			}
+		}
+	}
+}
+
+func TestABlocksTossIsCheckedOnceAndServesOnlyItsOwnCommitments(t *testing.T) {
+	c, digest, known := lt.New(4), wire.Hash(nil), new(knownTosses)
+	committedTo(c, digest) // the first seat's, in a block of its own
+	formOf := func(seat uint32) *form.Form { return lt.Must(c.View().Form(c.Tally(1), lt.HospitalName(seat))) }
+	c.Accept(c.Vouch(1, &wire.Vouch{Commitments: []*wire.Signed{formOf(1).Commit(c.Key("h1"), digest), formOf(2).Commit(c.Key("h2"), digest)}}))
+	for _, step := range []struct {
+		seat    uint32
+		answers []*wire.Answer // of which the last is enough
+	}{
+		{1, []*wire.Answer{c.BlockAnswer(1, 1, 0), c.BlockAnswer(1, 1, 1), c.BlockAnswer(1, 1, 2)}},
+		{2, []*wire.Answer{c.BlockAnswer(1, 1, 3), c.BlockAnswer(1, 2, 3)}},
+		{0, []*wire.Answer{c.BlockAnswer(1, 1, 3), c.BlockAnswer(1, 0, 0), c.BlockAnswer(1, 0, 1), c.BlockAnswer(1, 0, 2)}},
+	} {
+		collector := &coinCollector{form: formOf(step.seat), digest: digest, members: c.Trust.Latest().Members, tosses: map[string]*tossShares{}, known: known}
+		for i, answer := range step.answers {
+			if enough, _ := collector.take(i, answer); enough != (i == len(step.answers)-1) {
+				t.Errorf("for seat %d, enough is %t after %d answers", step.seat, enough, i+1)
+			}
+		}
+		if sample, coin := c.Coin(1, step.seat, digest, []uint32{0, 1, 2}); collector.value != sample || !proto.Equal(collector.coin, coin) {
+			t.Errorf("seat %d has the coin %x, and not %x", step.seat, collector.value, sample)
 		}
 	}
 }

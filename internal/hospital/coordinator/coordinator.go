@@ -46,6 +46,7 @@ type coordinator struct {
 	Parts
 	supplier *delivery.Supplier
 	claims   claims
+	tosses   knownTosses
 	assigned sync.Map           // by tally, each *assignment that the dispatcher has
 	sharings sync.Map           // by epoch, each *tally.Key that has been read again since a seat was
 	reading  singleflight.Group // of those

@@ -38,7 +38,7 @@ type batchVerifier struct {
 
 	mu      sync.Mutex
 	byTally map[uint64]*gathering
-	due     []*gathering // in the order in which they fell due
+	due     []*gathering // the oldest tally first, except that one which has had a full batch goes last
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
@@ -146,7 +146,12 @@ func (c *batchVerifier) fallDue(g *gathering) {
 		g.timer.Stop()
 	}
 	if !g.isDue {
-		g.isDue, c.due = true, append(c.due, g)
+		// A score waits for its slowest hospital. That one's report must not also wait behind what the others have sent for later tallies.
+		place := slices.IndexFunc(c.due, func(other *gathering) bool { return other.tally > g.tally })
+		if place < 0 {
+			place = len(c.due)
+		}
+		g.isDue, c.due = true, slices.Insert(c.due, place, g)
 		wait.Nudge(c.wake)
 	}
 }

@@ -39,7 +39,7 @@ func TestChecksGatherByTally(t *testing.T) {
 		join(3, 1, time.Hour)
 		join(3, 1, time.Second)
 		join(4, 1, 0)
-		expect("when two small ones are due", time.Second, 4, 3, 3)
+		expect("when two small ones are due", time.Second, 3, 3, 4)
 
 		join(5, maxBatch+1, time.Hour)
 		join(6, 1, 0)

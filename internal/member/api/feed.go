@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -98,8 +99,9 @@ func (api hospitalAPI) feedDuties(ctx context.Context, name string, send func(*w
 type dutyFeed struct {
 	hospital string
 	roster   uint32                  // the feed has carried the handovers up to this epoch
-	record   *wire.Hospital          // as gist gives it
+	record   []byte                  // as gist gives it
 	owed     map[uint64]form.Attempt // for each tally, the width to which its noise has been raised, or 0
+	newest   uint64                  // of those
 	window   uint64
 	sent     time.Time
 	next     time.Time // when to look again, even if the record stays as it is
@@ -118,43 +120,57 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	if record.Revoked {
 		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
 	}
-	owed, heldBack := map[uint64]form.Attempt{}, false
+	gist, err := f.gist(v, record)
+	if err != nil {
+		return false, err
+	}
+	owed, hasChanged := f.owed, !bytes.Equal(gist, f.record)
+	if hasChanged { // and not only in its timers, as it does with every block
+		owed, due, err = f.readOwed(v, record)
+		if err != nil {
+			return false, err
+		}
+	}
+	f.next = f.sent.Add(dutiesKeepAlive)
+	if hasChanged || (f.newest > f.window && window > f.window) {
+		f.next = f.sent.Add(dutiesPace)
+	}
+	if !due && time.Now().Before(f.next) {
+		return false, nil
+	}
+	f.record, f.owed, f.window, f.newest = gist, owed, window, 0
+	for number := range owed {
+		f.newest = max(f.newest, number)
+	}
+	f.sent, f.next = time.Now(), time.Now().Add(dutiesKeepAlive)
+	return true, nil
+}
+
+// readOwed returns all that a record owes, and reads the tallies among those that the feed has yet to carry.
+func (f *dutyFeed) readOwed(v *ledger.View, record *wire.Hospital) (owed map[uint64]form.Attempt, anyIsNew bool, _ error) {
+	owed = make(map[uint64]form.Attempt, len(f.owed))
 	for _, duty := range record.Duties {
 		attempts := map[uint64]form.Attempt{}
 		for _, widened := range duty.Widened {
 			attempts[widened.Tally] = form.AttemptOf(widened)
 		}
 		for _, number := range duty.Owed {
-			heldBack = heldBack || number > f.window
 			owed[number] = attempts[number]
 			if attempt, sent := f.owed[number]; sent && attempt == owed[number] {
 				continue
 			}
 			if _, _, err := v.Work(number); err != nil {
-				return false, err
+				return nil, false, err
 			}
-			due = true
+			anyIsNew = true
 		}
 	}
-	record, err = f.gist(v, record)
-	if err != nil {
-		return false, err
-	}
-	f.next = f.sent.Add(dutiesKeepAlive)
-	if (heldBack && window > f.window) || !proto.Equal(record, f.record) {
-		f.next = f.sent.Add(dutiesPace)
-	}
-	if !due && time.Now().Before(f.next) {
-		return false, nil
-	}
-	f.record, f.owed, f.window = record, owed, window
-	f.sent, f.next = time.Now(), time.Now().Add(dutiesKeepAlive)
-	return true, nil
+	return owed, anyIsNew, nil
 }
 
-// gist returns a record without the timers that the hospital need not act on yet. Those run with every
+// gist encodes a record without the timers that the hospital need not act on yet. Those run with every
 // block, and each state proof costs every hospital that owes a report a quorum of signatures.
-func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) (*wire.Hospital, error) {
+func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) ([]byte, error) {
 	if f.duties == 0 {
 		f.signOfLifeMs = math.MaxUint32
 	}
@@ -175,5 +191,5 @@ func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) (*wire.Hospital, 
 		}
 		duty.OverrunMs = 0
 	}
-	return record, nil
+	return wire.Encode(record), nil
 }

@@ -2,10 +2,11 @@ package delivery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,7 @@ type Supplier struct {
 	site   *site.Site
 	line   *link.Line
 	routes *Broadcaster
+	seed   maphash.Seed // of its order of liking
 
 	mu         sync.Mutex
 	passedOver map[*site.Member]time.Time
@@ -40,11 +42,11 @@ type Supplier struct {
 
 // NewSupplier returns a supplier that goes by the round trips which b measures while it runs.
 func NewSupplier(s *site.Site, b *Broadcaster) *Supplier {
-	return &Supplier{site: s, line: link.NewLine(), routes: b}
+	return &Supplier{site: s, line: link.NewLine(), routes: b, seed: maphash.MakeSeed()}
 }
 
-// choice returns any of the members that answer pings soonest. Were it always the very quickest,
-// all the hospitals of a region would fetch every model from one member.
+// choice returns one of the members that answer pings soonest. Were it always the very quickest, all the hospitals of a region would
+// fetch every model from one member. Each hospital keeps to its own, or it would need a link, and a handshake, with all of them.
 // A liar can be quick and then hold models back, so one that has just done that is passed over.
 func (s *Supplier) choice(members []*site.Member) *site.Member {
 	measured := s.routes.present()
@@ -61,7 +63,9 @@ func (s *Supplier) choice(members []*site.Member) *site.Member {
 	if len(near) == 0 {
 		return members[0]
 	}
-	return near[rand.N(len(near))]
+	return slices.MinFunc(near, func(a, b *site.Member) int {
+		return cmp.Compare(maphash.Comparable(s.seed, a), maphash.Comparable(s.seed, b))
+	})
 }
 
 // supplied records who sent a model, and who had been asked first.

@@ -34,7 +34,7 @@ type dispersal struct {
 func (d *delivery) plan() parcel {
 	p := d.parcel
 	report, members, faulty := p.request.GetReport(), len(d.routes), identity.Faulty(len(d.routes))
-	var reached, crowded, busy int
+	var reached, crowded, starved int
 	for _, r := range d.routes {
 		if r.isOpen() {
 			reached++
@@ -42,13 +42,13 @@ func (d *delivery) plan() parcel {
 		if r.isCrowded.Load() {
 			crowded++
 		}
-		if r.isCrowded.Load() || r.isBusy.Load() {
-			busy++
+		if r.isStarved.Load() {
+			starved++
 		}
 	}
 	within := hopTime
-	if busy > faulty {
-		within = busyTime
+	if starved > faulty {
+		within = starvedTime
 	}
 	room := d.uplink.room(within) / members
 	fits := len(report) <= room || (crowded > faulty && len(report)*members <= fragments.CrowdedWholeBytes)
@@ -64,7 +64,6 @@ func (d *delivery) plan() parcel {
 		}
 	}
 	p.trial = d.newTrial(len(report)+len(p.request.Roots), within)
-	p.request.Timed = p.trial != nil
 	return p
 }
 
@@ -81,13 +80,11 @@ func rootsOf(blob []byte) []byte {
 	return proving.Roots(report)
 }
 
-// newTrial notes that each member is about to be sent so many bytes. It returns nil unless those are to be timed.
+// newTrial is for a report of which each member is to be sent so many bytes.
 func (e *exchange) newTrial(bytes int, within time.Duration) *trial {
-	if !e.uplink.carry(bytes * len(e.routes)) {
-		return nil
-	}
-	quorum := identity.Quorum(len(e.routes))
-	return &trial{uplink: &e.uplink, bytes: bytes * quorum, within: within, lacking: quorum}
+	members := len(e.routes)
+	leave := sync.OnceValue(func() bool { return e.uplink.carry(bytes * members) })
+	return &trial{uplink: &e.uplink, leave: leave, bytes: bytes * identity.Quorum(members), within: within, lacking: identity.Quorum(members)}
 }
 
 func (e *exchange) newDispersal() *dispersal {
@@ -100,7 +97,7 @@ func (e *exchange) newDispersal() *dispersal {
 		d.began = time.Now()
 		d.mu.Unlock()
 		for member, fragment := range fragments {
-			request := &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}, Timed: trial != nil}
+			request := &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}
 			e.routes[member].send(parcel{request: request, tally: p.tally, needed: p.needed, done: d.noteAnswer, departure: p.departure, holds: p.holds, trial: trial})
 		}
 	})

@@ -155,3 +155,26 @@ func TestAShortReportGoesWholeOnlyIfAnHonestMemberIsCrowded(t *testing.T) {
 		})
 	}
 }
+
+func TestWholeCopiesMayTakeLongerOnlyIfAnHonestMemberIsStarved(t *testing.T) {
+	const members, size = 12, 40_000
+	report := wire.Encode(&wire.Signed{Payload: wire.Encode(&wire.Report{Proved: make([]byte, size)})})
+	for _, c := range []struct {
+		starved    int
+		rate       float64
+		whole, has bool // and roots
+	}{{3, 6e5, false, false}, {4, 6e5, true, false}, {4, 12e5, true, true}, {0, 6e6, true, false}, {0, 12e6, true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := broadcasterTo(t, slices.Repeat([]call{acknowledge}, members)...)
+			b.present().code, b.coded, b.uplink.rate = fragments.CodeFor(members), fair.NewRates(1e6, 1e6), c.rate
+			for _, r := range b.present().routes[:c.starved] {
+				r.stream.(*pipe).answers <- &wire.Answers{Credit: testCredit, Starved: true}
+			}
+			synctest.Wait()
+			d := &delivery{exchange: b.newExchange(t.Context(), 1, &wire.Request{Is: &wire.Request_Report{Report: report}}, nil)}
+			if first := d.plan().request; (first.GetReport() != nil) != c.whole || (first.Roots != nil) != c.has {
+				t.Errorf("%+v: it sends %d bytes of the report, and %d of roots", c, len(first.GetReport()), len(first.Roots))
+			}
+		})
+	}
+}

@@ -3,8 +3,6 @@ package delivery
 import (
 	"sync"
 	"time"
-
-	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 )
 
 // Whole copies of a report cost members far less than fragments do, and save a hop, but they are nine times the bytes.
@@ -12,10 +10,10 @@ import (
 
 const (
 	// hopTime is about what fragments add to a report's way, and so how long whole copies may take instead.
-	// While members are short of cores a report waits for longer than that anyway, and they may take busyTime.
-	hopTime, busyTime = 100 * time.Millisecond, time.Second
+	// While members are starved of cores a report waits for longer than that anyway, and they may take starvedTime.
+	hopTime, starvedTime = 100 * time.Millisecond, time.Second
 	// firstRate, in bytes a second, is assumed of a line until it has been timed.
-	firstRate  = fragments.CrowdedWholeBytes
+	firstRate  = 512 << 10
 	trialEvery = 2 * time.Second
 	// No trial counts as shorter than this. Fragments then show room for whole copies at most, and only those for more.
 	shortestTrial = hopTime / 16
@@ -55,7 +53,7 @@ func (u *uplink) carry(bytes int) (isTimed bool) {
 	defer u.mu.Unlock()
 	now := time.Now()
 	backlog := max(u.freeAt.Sub(now), 0) + time.Duration(float64(bytes)/u.rateNow()*float64(time.Second))
-	u.freeAt = now.Add(min(backlog, 2*busyTime)) // trials show a longer one, and a rate that was too low must not be paid for for ever
+	u.freeAt = now.Add(min(backlog, 2*starvedTime)) // trials show a longer one, and a rate that was too low must not be paid for for ever
 	if now.Before(u.nextTrial) {
 		return false
 	}
@@ -67,6 +65,9 @@ func (u *uplink) carry(bytes int) (isTimed bool) {
 // seem no narrower, and wider by no more than their own part. Its last two fields are under the uplink's lock.
 type trial struct {
 	uplink *uplink
+	// leave precedes the sending of each, and reports whether they are timed. The line must be charged no sooner: a report that
+	// a patient's withdrawal had stopped would show in how the next one travels.
+	leave  func() bool
 	bytes  int           // of a quorum's
 	within time.Duration // in which whole copies should arrive; 0 for fragments
 

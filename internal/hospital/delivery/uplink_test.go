@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -80,6 +81,30 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 			}
 			if n := int(whole.Load()); n < c.leastWhole || n > c.mostWhole || int(late.Load()) > c.mostLate {
 				t.Errorf("%s: %d reports went whole, and %d were late", name, n, late.Load())
+			}
+		})
+	}
+}
+
+func TestAReportThatWasCalledBackDoesNotShowInHowTheNextTravels(t *testing.T) {
+	const members, size = 12, 50_000
+	for _, recalled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var wholeAndTimed atomic.Int64
+			b := broadcasterTo(t, slices.Repeat([]call{func(_ context.Context, request *wire.Request) error {
+				if request.GetReport() != nil && request.Timed {
+					wholeAndTimed.Add(1)
+				}
+				return nil
+			}}, members)...)
+			b.present().code, b.coded, b.uplink.rate = fragments.CodeFor(members), fair.NewRates(1e9, 1e9), 11*members*size // room for one
+			if recalled {
+				err := b.Deliver(t.Context(), 1, make([]byte, size), owed, Consent{IsCurrent: func() bool { return false }})
+				ht.WantError(t, err, "called back")
+			}
+			ht.WantError(t, b.Deliver(t.Context(), 1, make([]byte, size), notOwed, Consent{}), "")
+			if wholeAndTimed.Load() != members {
+				t.Errorf("with a report called back (%t), %d members had the next one whole and timed", recalled, wholeAndTimed.Load())
 			}
 		})
 	}

@@ -75,7 +75,7 @@ func New(c Config) *Server {
 	in := newIntake()
 	in.fragments = assembly.NewStore()
 	in.bays[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
-	in.isBusy = func() bool { return c.Tallies.IsBusy() || c.Tallies.IsStarved() }
+	in.isStarved = c.Tallies.IsStarved
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
 	digests, _ := lru.New[string, []byte](rememberedDigests) // it refuses only a size below 1
 	return &Server{Config: c, digests: digests, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}

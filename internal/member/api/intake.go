@@ -61,7 +61,7 @@ type intake struct {
 	bays           [2]bay // for requests of one slot, and for longer ones
 	arriving, slow *semaphore.Weighted
 	isSlow         func(report []byte) bool
-	isBusy         func() bool
+	isStarved      func() bool
 	scratch        func() (*os.File, error)
 	fragments      *assembly.Store
 
@@ -131,7 +131,7 @@ type sender struct {
 func newIntake() *intake {
 	return &intake{
 		bays: [2]bay{newBay(shortHalfBytes), newBay(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
-		isSlow: func([]byte) bool { return false }, isBusy: func() bool { return false }, senders: map[string]*sender{},
+		isSlow: func([]byte) bool { return false }, isStarved: func() bool { return false }, senders: map[string]*sender{},
 	}
 }
 
@@ -330,10 +330,10 @@ func (in *intake) credit() int {
 }
 
 func (in *intake) withCredit(answers []*wire.Answer) *wire.Answers {
-	isBusy := in.isBusy()
+	isStarved := in.isStarved()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return &wire.Answers{Credit: uint32(in.creditLocked()), Busy: isBusy, Crowded: len(in.senders) > fragments.Crowd, Answers: answers}
+	return &wire.Answers{Credit: uint32(in.creditLocked()), Starved: isStarved, Crowded: len(in.senders) > fragments.Crowd, Answers: answers}
 }
 
 func (in *intake) creditLocked() int {

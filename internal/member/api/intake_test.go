@@ -230,3 +230,41 @@ func TestARequestThatWaitsForItsHospitalsTurnTakesSpareRoomAsSoonAsThereIsSome(t
 		}
 	})
 }
+
+// timedFlooder asks to be told of each request's arrival.
+type timedFlooder struct {
+	*flooder
+	arrived atomic.Int64
+}
+
+func (f *timedFlooder) Receive(message any) error {
+	message.(*wire.Request).Timed = true
+	return f.flooder.Receive(message)
+}
+
+func (f *timedFlooder) Send(message any) error {
+	for _, answer := range message.(*wire.Answers).Answers {
+		if answer.Arrived {
+			f.arrived.Add(1)
+		}
+	}
+	return nil
+}
+
+func TestAMemberTimesNoRequestThatItHasKeptWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &timedFlooder{flooder: &flooder{ctx: t.Context(), size: 1 << 10}}
+		f.left.Store(2*mostCredit + 10)
+		go newIntake().serve(t.Context(), "north", messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+			time.Sleep(time.Minute)
+			return new(wire.Answer), nil
+		}, nil)
+		for _, after := range []time.Duration{0, time.Hour} {
+			time.Sleep(after)
+			synctest.Wait()
+			if n := f.arrived.Load(); n != 2*mostCredit {
+				t.Errorf("after %v, %d requests are said to have arrived", after, n)
+			}
+		}
+	})
+}

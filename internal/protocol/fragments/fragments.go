@@ -1,6 +1,6 @@
 // Package fragments cuts a report into one fragment for each of n members, any n − f of which give it back.
 //
-// A hospital sends each member one fragment, which that member passes on to the others. So the hospital sends
+// A hospital on a narrow line sends each member one fragment, which that member passes on to the others. So the hospital sends
 // 4/3 of its report, and not n copies. docs/reference/protocol.md has the steps.
 package fragments
 
@@ -20,7 +20,7 @@ const (
 	// Members pass on the fragments of so many bytes of one hospital's reports: twice what the largest sends at the peak of a rush.
 	// Each fragment costs a member n − 1 copies, so a hospital could otherwise fill their lines.
 	ReportBytesPerSecond, ReportBytesAtOnce = 2500 << 10, 4 * wire.MaxReportBytes
-	// wholeBytes is the most that all copies of a report may take, for it to go whole. That saves a hop, and the members' work.
+	// wholeBytes is the most that all copies of a report may take, for it to go whole on any line. That saves a hop, and the members' work.
 	wholeBytes = 256 << 10
 	// Among more than Crowd hospitals, that is CrowdedWholeBytes. Each member would pass on over 3 MB a score, to spare each hospital a tenth of that.
 	Crowd, CrowdedWholeBytes = 100, 2 * wholeBytes

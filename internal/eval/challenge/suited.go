@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -22,8 +21,6 @@ type Proposal struct {
 	Lines    []string  `json:"lines"`
 	RankBy   string    `json:"rank_by"`
 	Forecast *Forecast `json:"forecast"`
-
-	spec *wire.ChallengeSpec
 }
 
 // Propose returns the terms that suit so many records: a leaderboard with the most scores that rank well, or else a sealed final alone.
@@ -59,22 +56,19 @@ func (f File) Propose(p Population) *Proposal {
 
 // proposeBoard returns the leaderboard with the most scores, up to so many, that ranks well by one of these figures, or nil if there is none.
 func (f File) proposeBoard(p Population, rankings []string, most uint32) (best *Proposal) {
-	least := uint32(fewestScores)
-	if f.Noise.Teams == 1 { // it validates a model, and ranks nobody
-		least = 1
-	}
+	// Each try reads the sample again, so it tries only round numbers, by halving.
+	tries := slices.DeleteFunc([]uint32{most, 400, 300, 200, 150, 100, 70, 50, 30, 20, 15, 10, 7, 5, 2, 1}, func(scores uint32) bool {
+		return scores > most || (scores < fewestScores && f.Noise.Teams > 1) // one team validates a model, and ranks nobody
+	})
 	for _, rankBy := range rankings {
-		sort.Search(int(most)-int(least)+1, func(fewer int) bool {
-			tried := f.proposal(p, rankBy, most-uint32(fewer))
+		tries = tries[:sort.Search(len(tries), func(i int) bool {
+			tried := f.proposal(p, rankBy, tries[i])
 			if tried == nil || tried.Forecast.TooNoisy || (tried.Forecast.Board.Tau < goodTau && f.Noise.Teams > 1) {
 				return false
 			}
 			best = tried
 			return true
-		})
-		if best != nil {
-			least = best.spec.Noise.ScoresPerTeam + 1
-		}
+		})]
 	}
 	return best
 }
@@ -102,7 +96,7 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 	if err != nil {
 		return nil
 	}
-	return &Proposal{append(lines, fmt.Sprintf("rank_by = %q", spec.RankBy)), spec.RankBy, forecast, spec}
+	return &Proposal{append(lines, fmt.Sprintf("rank_by = %q", spec.RankBy)), spec.RankBy, forecast}
 }
 
 // dropBoard leaves a file only a sealed final, and returns the lines that do so.

@@ -170,14 +170,9 @@ type fitted struct {
 
 // prepare converts the entry's model, and fits its bins.
 func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, fitted, error) {
-	t.client.FindNear(ctx)
-	admitted, _, err := t.client.Challenge(ctx, e.Challenge)
+	m, err := t.client.Convert(ctx, t.key, e.Challenge, e.Model)
 	if err != nil {
 		return nil, fitted{}, err
-	}
-	m, err := prepare.Convert(admitted.Spec, e.Model)
-	if err != nil {
-		return nil, fitted{}, badModel(err)
 	}
 	tried, err := t.fit(ctx, m, e)
 	return m, tried, err

@@ -65,5 +65,8 @@ func stateFolder() (string, error) {
 		}
 		dir = filepath.Join(home, ".local", "state", "tallyboard")
 	}
+	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+		return dir, nil // making it syncs each folder above it
+	}
 	return dir, durable.MkdirAll(dir, 0o700)
 }

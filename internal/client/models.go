@@ -7,9 +7,12 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -75,17 +78,47 @@ func (c *Client) IntegerModel(ctx context.Context, number uint64, file []byte) (
 	return challenge.Spec, m, err
 }
 
-// Terms returns a challenge's terms for converting a model. No amendment changes a scale or a target, so one member's proof will do.
+// Terms returns a challenge's terms for converting a model. No amendment changes a scale or a target, so one member's proof of any age will do.
 func (c *Client) Terms(ctx context.Context, name string) (*wire.ChallengeSpec, error) {
 	if err := identity.CheckName(name); err != nil {
 		return nil, err
 	}
-	challenge, err := lookUpFact(ctx, c, aboutChallenge(name), func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(name) })
+	found, err := lookUpAnyAge(ctx, c, aboutChallenge(name), c.keepChallenge(name))
 	if err != nil && ctx.Err() == nil { // those members may be behind
-		challenge, _, err = c.Challenge(ctx, name)
+		found.Challenge, _, err = c.Challenge(ctx, name)
 	}
-	if err == nil {
-		c.terms.Store(name, challenge.Spec)
+	return found.GetSpec(), err
+}
+
+// anyTerms is [Client.Terms], but reads each challenge once.
+func (c *Client) anyTerms(ctx context.Context, name string) (*wire.ChallengeSpec, error) {
+	if known, isKnown := c.challenges.Load(name); isKnown {
+		return known.(knownChallenge).Spec, nil
 	}
-	return challenge.GetSpec(), err
+	return c.Terms(ctx, name)
+}
+
+// Convert is [prepare.Convert] for a model that a team is about to send, and gives a flaw as a refusal.
+// It asks for the present terms only if older ones do not take the model as an integer model, since limits may have been raised.
+func (c *Client) Convert(ctx context.Context, team *identity.Key, challenge string, file []byte) (*prepare.Model, error) {
+	c.expect(ctx, team)
+	terms, err := c.Terms(ctx, challenge)
+	if err != nil {
+		return nil, err
+	}
+	defer progress.Begin(ctx, "admitting and converting the model", 0).End()
+	m, flaw := prepare.Convert(terms, file)
+	if flaw != nil || (m.Why != nil && terms.Inference != wire.Inference_INFERENCE_OFF) {
+		present, _, err := c.Challenge(ctx, challenge)
+		if err != nil {
+			return nil, err
+		}
+		if !proto.Equal(present.Spec, terms) {
+			m, flaw = prepare.Convert(present.Spec, file)
+		}
+	}
+	if flaw != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", flaw)
+	}
+	return m, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,20 +29,25 @@ const (
 type race struct {
 	began time.Time
 	ended chan struct{} // once there is a winner, or will be none
+	leads chan struct{} // once there is a leader too
 
 	last *member // the winner before, or nil, which stays first until this race has one
 
-	winner, runnerUp atomic.Pointer[member]
+	// The leader is the first to finish a new link's handshake, which comes a round trip before its answer. It stands in for a winner.
+	winner, runnerUp, leader atomic.Pointer[member]
 }
 
-// FindNear returns once a recent race has ended, and begins one if need be. Calls then turn first to its winner.
+// FindNear returns once a recent race has a leader or has ended, and begins one if need be. Calls then turn first to that member, and later to the winner.
 // [Client.Send] and [Client.Wait] do this themselves. A caller that reads before either saves a far connection by doing it first.
-func (c *Client) FindNear(ctx context.Context) { await(ctx, c.recentRace().ended) }
+func (c *Client) FindNear(ctx context.Context) { await(ctx, c.recentRace().leads) }
+
+// awaitWinner is [Client.FindNear] for calls that are patient, and so must not go to a member that does nothing but shake hands.
+func (c *Client) awaitWinner(ctx context.Context) { await(ctx, c.recentRace().ended) }
 
 // recentRace begins one if need be.
 func (c *Client) recentRace() *race {
 	if r := c.race.Load(); !r.isRecent() {
-		if next := (&race{began: time.Now(), ended: make(chan struct{}), last: c.near()}); c.race.CompareAndSwap(r, next) {
+		if next := (&race{began: time.Now(), ended: make(chan struct{}), leads: make(chan struct{}), last: c.near()}); c.race.CompareAndSwap(r, next) {
 			go c.run(next)
 		}
 	}
@@ -67,7 +73,11 @@ func (n *callCount) areMany() bool {
 }
 
 func (c *Client) run(r *race) {
-	end := sync.OnceFunc(func() { close(r.ended) })
+	lead := sync.OnceFunc(func() { close(r.leads) })
+	end := sync.OnceFunc(func() {
+		close(r.ended)
+		lead()
+	})
 	defer end()
 	ctx, cancel := context.WithTimeout(c.life, writeDelay)
 	defer cancel()
@@ -75,9 +85,16 @@ func (c *Client) run(r *race) {
 	members = members[:min(len(members), racers)]
 	answered := make(chan *member, len(members))
 	for _, m := range members {
+		linked := func(conn httptrace.GotConnInfo) {
+			if !conn.Reused {
+				r.leader.CompareAndSwap(nil, m)
+				lead()
+			}
+		}
 		go func() {
-			if m.isBenched() || m.greet(ctx) != nil {
-				m = nil
+			if m.isBenched() || m.greet(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: linked})) != nil {
+				answered <- nil
+				return
 			}
 			answered <- m
 		}()
@@ -103,7 +120,7 @@ func (c *Client) near() *member {
 	case wait.Closed(r.ended):
 		return r.winner.Load()
 	default:
-		return cmp.Or(r.winner.Load(), r.last)
+		return cmp.Or(r.winner.Load(), r.last, r.leader.Load())
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -48,9 +50,24 @@ func answeredBy(t *testing.T, c *lt.Consortium, key *identity.Key, members wirec
 	return cl
 }
 
+type isWatch struct{}
+
+// watchable answers a watch as it does a read.
+type watchable struct {
+	wireconnect.PublicServiceHandler
+}
+
+func (w watchable) Watch(ctx context.Context, request *wire.ReadRequest, stream *connect.ServerStream[wire.StateProof]) error {
+	answer, err := w.Read(context.WithValue(ctx, isWatch{}, true), request)
+	if err != nil {
+		return err
+	}
+	return stream.Send(answer)
+}
+
 func routesTo(t *testing.T, c *lt.Consortium, members wireconnect.PublicServiceHandler) link.Routes {
 	mux, routes := http.NewServeMux(), link.Routes{API: map[string]string{}}
-	mux.Handle(wireconnect.NewPublicServiceHandler(members))
+	mux.Handle(wireconnect.NewPublicServiceHandler(watchable{members}))
 	for _, id := range c.Everyone() {
 		listener, server := must(net.Listen("tcp", "127.0.0.1:0")), link.NewServer(c.Member(id), mux, slog.New(slog.DiscardHandler))
 		go server.ServeTLS(listener, "", "")

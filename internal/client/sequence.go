@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -20,7 +22,7 @@ type place struct {
 	team     *wire.Team // the author's as of then, if it is one
 }
 
-// A viewer is lookUp or lookUpFact.
+// A viewer is lookUp or lookUpAnyAge.
 type viewer func(context.Context, *Client, *wire.Query, func(*ledger.View) (*place, error)) (*place, error)
 
 // nextPlace returns that of a key's next request on a subject.
@@ -34,6 +36,42 @@ func (c *Client) nextPlace(ctx context.Context, author *identity.Key, subject *w
 		sequence, err := v.NextSequence(author.Public(), subject)
 		return &place{c, author, subject, sequence, team}, err
 	})
+}
+
+// A firstPlace is that of a submission which a team has never signed, whichever that will be. So it can be read while the model is prepared.
+// For one that has been signed it is an old answer, whose number the ledger only refuses.
+type firstPlace struct {
+	asked time.Time
+	read  func() (*place, error)
+}
+
+// firstPlaceFor is how long one is worth trying. By then the team's latest submission, which the next must name, may be another.
+const firstPlaceFor = 5 * time.Second
+
+var unusedSubject = &wire.Subject{Id: make([]byte, wire.HashSize)}
+
+// expect finds a near member, and begins to read a team's first place unless it has lately.
+func (c *Client) expect(ctx context.Context, team *identity.Key) *firstPlace {
+	c.FindNear(ctx)
+	if kept, isKept := c.expected.Load(team); isKept && time.Since(kept.(*firstPlace).asked) < firstPlaceFor {
+		return kept.(*firstPlace)
+	}
+	first := &firstPlace{time.Now(), sync.OnceValues(func() (*place, error) {
+		return c.nextPlace(ctx, team, unusedSubject, lookUpAnyAge)
+	})}
+	c.expected.Store(team, first)
+	go first.read()
+	return first
+}
+
+// placeOf returns a submission's. It reads that after all if the first place failed, as when the call that asked for it has ended,
+// or if the team's submissions share one subject.
+func (f *firstPlace) placeOf(ctx context.Context, c *Client, team *identity.Key, spec *wire.ChallengeSpec, subject *wire.Subject) (*place, error) {
+	p, err := f.read()
+	if err != nil || spec.SealedFinal {
+		return c.nextPlace(ctx, team, subject, lookUpAnyAge)
+	}
+	return &place{c, team, subject, p.sequence, p.team}, nil
 }
 
 // outcome reports whether what a request asks for is so. If it is not, the request is void. If it is, no earlier one can undo it.
@@ -102,14 +140,6 @@ func unsettled(refusal, err error) error {
 		return err
 	}
 	return fmt.Errorf("this may yet take effect, though members refuse it for now (%v): %w", refusal, err)
-}
-
-// anyTerms is [Client.Terms] for what no amendment changes, so that each challenge is read once.
-func (c *Client) anyTerms(ctx context.Context, challenge string) (*wire.ChallengeSpec, error) {
-	if spec, known := c.terms.Load(challenge); known {
-		return spec.(*wire.ChallengeSpec), nil
-	}
-	return c.Terms(ctx, challenge)
 }
 
 // VoidRequestsOn ends every enrolment and policy for a panel that the client's hospital has signed, and that the ledger has not taken.

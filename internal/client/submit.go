@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -80,8 +79,8 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 
 // SubmitWithBins is [Client.Send] for an ONNX file. If that can be proved, it sends the integer model, with its cuts at these bins' edges.
 func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
-	c.FindNear(ctx)
-	terms, err := c.Terms(ctx, challenge)
+	c.expect(ctx, team)
+	terms, err := c.anyTerms(ctx, challenge)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +89,10 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	}
 	// What the members would refuse is sent as it is, since theirs is the verdict that counts.
 	source := model
-	m, flaw := prepare.Convert(terms, source)
+	m, flaw := c.Convert(ctx, team, challenge, source)
+	if flaw != nil && wire.ReasonOf(flaw) != wire.Reason_REASON_BAD_MODEL {
+		return nil, flaw
+	}
 	if flaw == nil {
 		if complete, err := m.Complete(bins); err == nil {
 			model, bins = m.File, complete
@@ -98,7 +100,7 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	}
 	status, err := c.Send(ctx, team, challenge, model, bins, title, source)
 	if flaw != nil && wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", flaw) // they cannot say why it has no integer model
+		return nil, flaw // they cannot say why it has no integer model
 	}
 	return status, err
 }
@@ -164,6 +166,8 @@ func (c *Client) sendAsItIs(ctx context.Context, team *identity.Key, challenge s
 
 // save signs a submission as often as it takes to have it saved, or refused for good.
 func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submission *wire.Submission, model []byte) (*Status, error) {
+	first := c.expect(ctx, team)
+	c.expected.CompareAndDelete(team, first)
 	spec, err := c.anyTerms(ctx, submission.Challenge)
 	if err != nil {
 		return nil, err
@@ -173,8 +177,9 @@ func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submis
 	}
 	subject := ledger.SubjectOfSubmission(spec, submission, id)
 	life, u := lifetime{client: c}, c.newUpload(ctx, team, model, submission.Model)
-	place, err := c.nextPlace(ctx, team, subject, lookUpFact) // an old number is only refused
-	days := []uint32{submission.Day}                          // for which it has been signed
+	place, err := first.placeOf(ctx, c, team, spec, subject)
+	c.awaitWinner(ctx)
+	days := []uint32{submission.Day} // for which it has been signed
 	for failures := 0; err == nil; failures++ {
 		submission.ExpiresMs, submission.Sequence = life.expiry()+int64(len(model)/slowestBytesPerMs), place.sequence
 		if form.HasFinal(spec) {

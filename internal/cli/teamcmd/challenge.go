@@ -22,7 +22,7 @@ import (
 
 func (a *app) challenge() *cobra.Command {
 	return cli.Group("challenge", "See challenges, or organise one",
-		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeRecords(), a.challengeCells(), a.challengeInputs(), a.challengeTemplate(), a.challengeCheck(), a.challengePropose(), a.challengeCodes(), a.challengeInvite(), a.challengeOpen())
+		a.challengeList(), a.challengeShow(), a.challengeDownload(), a.challengeSample(), a.challengeRecords(), a.challengeCells(), a.challengeInputs(), a.challengeTemplate(), a.challengeCheck(), a.challengePropose(), a.challengeCodes(), a.challengeInvite(), a.challengeOpen())
 }
 
 // challengeInfo is an admitted challenge, and who has enrolled in it.
@@ -49,6 +49,8 @@ type challengeInfo struct {
 	Budget *score.Budget `json:"budget,omitempty"`
 	// LeastThreshold is how few members could decrypt its reports, if a smaller roster than the present one has had shares of its key.
 	LeastThreshold int `json:"least_threshold,omitempty"`
+	// Terms are as the ledger has them. With those, the Python package's next commands need no connection.
+	Terms []byte `json:"terms,omitempty"`
 
 	savesForFinal bool
 	admitted      *wire.Challenge
@@ -312,10 +314,15 @@ func (a *app) challengeShow() *cobra.Command {
 	cmd := &cobra.Command{Use: "show [NAME]", Short: "Show what a challenge asks of a model"}
 	name := cli.ChallengeArgument(cmd)
 	asFile := cmd.Flags().Bool("toml", false, `print its challenge file, with which "tallyboard model check" works offline`)
+	withTerms := cmd.Flags().Bool("terms", false, "add the encoded terms to the JSON")
+	cmd.Flags().MarkHidden("terms")
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {
 		info, err := readChallenge(ctx, c, *name)
 		if err != nil {
 			return err
+		}
+		if *withTerms {
+			info.Terms = wire.Encode(info.spec)
 		}
 		if *asFile {
 			return a.Print(info, func(io.Writer) { a.Stdout.Write(info.Encode()) })

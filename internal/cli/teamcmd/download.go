@@ -64,3 +64,20 @@ against the ledger. With those, "tallyboard model check" works offline.`,
 	})
 	return cmd
 }
+
+// challengeSample is for the Python package, which then downloads a sample only once.
+func (a *app) challengeSample() *cobra.Command {
+	cmd := &cobra.Command{Use: "sample FILE.terms SPARE-FOLDER --json", Short: "Show where a challenge's sample is kept", Hidden: true, Args: cobra.ExactArgs(2)}
+	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
+		spec, err := readSpec(args[0])
+		if err != nil {
+			return err
+		}
+		path, err := c.SampleFile(ctx, spec, args[1])
+		if err != nil {
+			return err
+		}
+		return a.Print(map[string]string{"path": path}, func(w io.Writer) { fmt.Fprintln(w, path) })
+	})
+	return cmd
+}

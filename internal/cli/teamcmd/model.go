@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -117,7 +118,7 @@ var errNoTrustForName = errors.New("give --trust to find a challenge by its name
 // findSpec returns a challenge's terms, and the records to try a model on.
 func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath string, forTrial bool) (spec *wire.ChallengeSpec, s sample, err error) {
 	if strings.ContainsAny(nameOrFile, "./") { // which no name does
-		spec, err = challenge.Read(nameOrFile)
+		spec, err = readSpec(nameOrFile)
 		if err != nil {
 			return nil, s, err
 		}
@@ -140,6 +141,18 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 		return err
 	})
 	return spec, s, err
+}
+
+// readSpec reads a challenge's file, or the terms that "challenge show --terms" has given to the Python package.
+func readSpec(path string) (*wire.ChallengeSpec, error) {
+	if filepath.Ext(path) != ".terms" {
+		return challenge.Read(path)
+	}
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Decode[wire.ChallengeSpec](encoded)
 }
 
 // sampleBeside returns the path of the sample that "challenge download" saves beside a challenge's file, if it is there.

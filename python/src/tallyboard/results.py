@@ -55,6 +55,8 @@ class Challenge:
     raw: Json = field(repr=False)
     client: Any = field(default=None, repr=False, compare=False)
     """The Client that fetched it."""
+    terms: bytes = field(default=b"", repr=False, compare=False)
+    """As the ledger has them, for the program."""
 
     @property
     def suspended(self) -> str | None:

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -124,6 +125,7 @@ func (l *Ledger) isKeptOut(t *wire.Tally, hospital string) bool {
 }
 
 // mayGoOut reports whether a first score is ranked, or covers half of its base and nine tenths of the records that had no fault, or has waited for a return.
+// Nobody waits for a hospital whose report was false.
 func (q *inquiry) mayGoOut(p *Panel, t *wire.Tally, base *wire.Base, spells []Fault) bool {
 	saved, sealed, covered := timeOf(t.Saved), timeOf(t.Seal.At).Add(clockSlack), p.records(t.Seal.Cohort)
 	healthy, _ := group(base.Seats).divide(func(seat uint32) bool {
@@ -132,7 +134,7 @@ func (q *inquiry) mayGoOut(p *Panel, t *wire.Tally, base *wire.Base, spells []Fa
 	return p.ranks(base, t) || !q.Schedule.knownFrom(saved.Add(-returnTime)) ||
 		(2*len(t.Seal.Cohort) >= len(base.Seats) && 2*covered >= p.records(base.Seats) && 10*covered >= 9*p.records(healthy)) ||
 		slices.ContainsFunc(spells, func(f Fault) bool {
-			return f.overlaps(saved, sealed) && sealed.Sub(f.From) >= min(p.stall(), time.Minute)*5/6
+			return f.overlaps(saved, sealed) && (sealed.Sub(f.From) >= min(p.stall(), time.Minute)*5/6 || (f.Do.IsLie() && f.Do != workload.Stall))
 		})
 }
 

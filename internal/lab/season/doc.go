@@ -5,6 +5,7 @@
 //
 //	make test-season                                                   # 40, 250 and 1,000 hospitals
 //	go test ./internal/lab/season -v -run HalfYear -hospitals 100 -seed 7 -honest
+//	go test ./internal/lab/season -v -run Workload -workload $PWD/workloads/season.json -draws 12
 //
 // Hashes stand in for reports, and the members never fail. A tally takes three seconds if nobody is away.
 package season

@@ -63,7 +63,7 @@ func newGame(t testing.TB, w *world) *game {
 		sentAs: map[string]int{}, firsts: map[uint64]int{}, askedAt: map[attempt]int64{}, delivered: map[attempt][]bool{}, missed: map[int]bool{}}
 	g.spec = c.NoisySpec(challenge, uint32(w.teams), uint32(w.quota))
 	g.spec.Inference, g.spec.Scales, g.spec.MaxProofCost, g.spec.ProofSample = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 1, 14_000
-	g.spec.PatienceMs, g.spec.ClosesMs, g.spec.Noise.FundPerTeam = 0, g.opens+w.closes, 3
+	g.spec.PatienceMs, g.spec.ClosesMs, g.spec.Noise.FundPerTeam = uint32(w.patience), g.opens+w.closes, 3
 	var teams []string
 	for team := range w.teams {
 		teams = append(teams, teamName(team))
@@ -168,11 +168,11 @@ func (g *game) answerOf(h int, number uint64, at int64) answer {
 	switch {
 	case s.failsAt == h:
 		return saysItOverruns
-	case is(g.mute) && s.team == g.victim:
+	case is(g.mute) && (s.team == g.victim || g.victim == everyTeam):
 		return withholds
 	case is(g.excuser) && s.team == g.victim:
 		return saysItFails
-	case is(g.forger) && number%50 == 0 && !g.delivered[g.attemptAt(number)][h]:
+	case is(g.forger) && (number%50 == 0 || g.victim == everyTeam) && !g.delivered[g.attemptAt(number)][h]:
 		return forges
 	}
 	return reports
@@ -242,6 +242,8 @@ func (g *game) hospitalsAct(at int64) (entries [][]byte) {
 			case answer == forges: // once for each tally, and the next is good
 				ref.Hash, g.delivered[a][h] = wire.Hash(ref.Hash), true
 				forged = append(forged, ref)
+			case answer == withholds && g.victim == everyTeam && working.StuckOn == 0: // as a node does whose reports are held up on their way
+				working.StuckOn = number
 			case answer == saysItFails && mayClaim:
 				working.Failures = append(working.Failures, number)
 			case answer == saysItOverruns && mayClaim:

@@ -50,6 +50,9 @@ type submission struct {
 	failsAt int
 }
 
+// everyTeam is the victim of liars who spare nobody, and then forge every report.
+const everyTeam = -1
+
 // A liar is a hospital that is up, and misbehaves for a time.
 type liar struct {
 	hospital int
@@ -65,6 +68,7 @@ type world struct {
 	submitted   []submission // in order
 	joins       int64        // when the latecomers enrol
 	closes, end int64
+	patience    int64 // or 0, for the default
 
 	// mute gives signs of life, and no report on the victim's models. excuser says that those fail. forger sends false reports.
 	mute, excuser, forger liar
@@ -81,6 +85,7 @@ func newWorld(p plan) *world {
 	}
 	w.drawSizes(late, skew)
 	w.drawOutages(leavers)
+	w.drawSites()
 	w.drawSubmissions()
 	if !p.honest {
 		w.drawLiars()
@@ -153,17 +158,22 @@ func (w *world) upAt(h int, t int64) int64 {
 	return t
 }
 
-// drawSubmissions puts a quarter in the last week. A few teams send most, and models get better with time. Each does better at some sites than at others.
-func (w *world) drawSubmissions() {
-	hard, ceiling, activity := make([]float64, len(w.size)), make([]float64, w.teams), make([]float64, w.teams-1)
-	for h := range hard {
-		hard[h] = 0.04 * w.rng.NormFloat64()
-	}
-	for team := range w.teams {
-		ceiling[team], w.site = 0.85+0.01*w.rng.NormFloat64(), append(w.site, make([]float64, len(hard)))
-		for h := range hard {
-			w.site[team][h] = hard[h] + 0.015*w.rng.NormFloat64()
+// drawSites makes some hospitals' patients harder than others', and each team better at some.
+func (w *world) drawSites() {
+	w.site = make([][]float64, w.teams)
+	for range w.size {
+		hard := 0.04 * w.rng.NormFloat64()
+		for team := range w.site {
+			w.site[team] = append(w.site[team], hard+0.015*w.rng.NormFloat64())
 		}
+	}
+}
+
+// drawSubmissions puts a quarter in the last week. A few teams send most, and models get better with time.
+func (w *world) drawSubmissions() {
+	ceiling, activity := make([]float64, w.teams), make([]float64, w.teams-1)
+	for team := range ceiling {
+		ceiling[team] = 0.85 + 0.01*w.rng.NormFloat64()
 	}
 	var sum float64
 	for team := range activity { // the last team is kept for the drainer

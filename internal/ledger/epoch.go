@@ -180,8 +180,7 @@ func (s *step) reviewBoard(name string) {
 	isOver := turns.Untried == 0 && state.Challenges.Must(s.View, form.ChallengeOf(name)).Closed && !s.hasScoresToCome(name) &&
 		(len(turns.Queue) == 0 || s.widestCohort(name) != nil) // new hospitals may yet enrol for those
 	behind := len(turns.Behind)
-	if len(epochs.Current.Seats) > 0 &&
-		(100*behind <= mostBehindPercent*len(turns.Teams) || behind < len(turns.Ahead) || (isOver && epochs.Ranked.Tolerance > 0 && s.decidesResult(name))) {
+	if len(epochs.Current.Seats) > 0 && (100*behind <= mostBehindPercent*len(turns.Teams) || behind < len(turns.Ahead)) {
 		epochs.Ranked, turns.Ahead = epochs.Current, nil
 	}
 	if turns.CouldWiden && s.mayWiden(name) {
@@ -211,8 +210,8 @@ func (s *step) noteClose(challenge string) {
 	}
 }
 
-// RanksEveryBest reports whether a closed challenge's board has every score that it will get.
+// RanksEveryBest reports whether a closed challenge's board has every score that it will get, and the budget has paid for every team's best.
 func (v *View) RanksEveryBest(challenge string) (bool, error) {
 	epochs, err := v.EpochsOf(challenge)
-	return epochs.GetResult(), err
+	return epochs.GetResult() && epochs.Behind == 0, err
 }

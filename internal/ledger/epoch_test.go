@@ -122,15 +122,15 @@ func TestOneHospitalKeepsARivalUnrankedForNoLongerThanThePatience(t *testing.T) 
 	const spiteful, patience = 9, 5 * time.Minute
 	s := newStage(15, requiresProofs)
 	withholds := func(seat uint32, t *wire.Tally) bool { return seat == spiteful && t.Team == "ada" }
-	// untilRanked returns how long that takes from a model's first score on, while bob keeps the hospital busy.
-	untilRanked := func() time.Duration {
+	// untilRanked returns how long that takes from a model's first score on, while bob gives the hospital work in one of so many rounds.
+	untilRanked := func(rounds int) time.Duration {
 		rival := s.saveProved("ada")
 		s.serve(withholds, firstSeats(15)...)
 		s.wait(2*time.Minute, s.sealed(rival), spiteful)
 		s.serve(withholds, firstSeats(15)...)
 		beganMs := s.At.TimeMs
-		for round := 0; !s.isRanked(rival) && round < 100; round++ {
-			if round%10 == 0 {
+		for round := 0; !s.isRanked(rival) && round < 200; round++ {
+			if round%rounds == 0 {
 				s.saveProved("bob")
 			}
 			s.wait(5*time.Second, nil, spiteful)
@@ -139,11 +139,16 @@ func TestOneHospitalKeepsARivalUnrankedForNoLongerThanThePatience(t *testing.T) 
 		return time.Duration(s.At.TimeMs-beganMs) * time.Millisecond
 	}
 	s.saveProved("bob")
-	if waited := untilRanked(); waited < patience || waited > patience+10*time.Second || slices.Contains(s.epochs().Ranked.Seats, spiteful) {
+	start := s.Clone()
+	if waited := untilRanked(10); waited > 2*patience+10*time.Second {
+		t.Errorf("a hospital that always has other work keeps the rival unranked for %v", waited)
+	}
+	s.Consortium = start
+	if waited := untilRanked(1000); waited < patience || waited > patience+10*time.Second || slices.Contains(s.epochs().Ranked.Seats, spiteful) {
 		t.Fatalf("the rival is ranked after %v, on %v", waited, s.epochs().Ranked.Seats)
 	}
 	s.Rest(3 * patience.Milliseconds())
-	if waited := untilRanked(); waited > 0 {
+	if waited := untilRanked(10); waited > 0 {
 		t.Errorf("while it stays out, it keeps the next unranked for %v", waited)
 	}
 	s.saveProved("bob")
@@ -153,6 +158,42 @@ func TestOneHospitalKeepsARivalUnrankedForNoLongerThanThePatience(t *testing.T) 
 	s.serve(nil, firstSeats(15)...)
 	if len(s.epochs().Ranked.Seats) != 15 {
 		t.Errorf("after four times the patience, the board is on %v", s.epochs().Ranked.Seats)
+	}
+}
+
+// The hospital is back just within the patience, and must do new work before the second score that has waited for it.
+func TestAHospitalThatCatchesUpIsNotGoneForItsDebts(t *testing.T) {
+	s := newStage(15, requiresProofs)
+	partial := s.saveProved("ada")
+	s.serve(nil, firstSeats(14)...)
+	s.wait(time.Minute, s.sealed(partial))
+	s.serve(nil, firstSeats(14)...)
+	s.Rest(4 * time.Minute.Milliseconds())
+	s.Accept(s.Working("h14"))
+	for range 6 {
+		s.saveProved("bob")
+		s.serve(nil, firstSeats(14)...)
+		s.wait(30*time.Second, nil, 14)
+		s.serve(func(_ uint32, t *wire.Tally) bool { return t.Rescores != 0 }, 14)
+	}
+	s.serve(nil, 14)
+	if epoch := s.epochs().Current.Epoch; epoch != 1 || !s.isRanked(partial) {
+		t.Errorf("in epoch %d, %s", epoch, s.status(partial).Unranked)
+	}
+}
+
+// A hospital of every cell but one is away, so any score would cover only that one.
+func TestABacklogIsNotSealedOverTheLastCell(t *testing.T) {
+	s, a, b, _ := threeCells()
+	var backlog []uint64
+	for range 10 {
+		backlog = append(backlog, s.save("bob"))
+	}
+	s.serve(nil, firstSeats(15, a[0], b[0])...)
+	s.wait(45*time.Second, s.sealed(backlog[0]))
+	s.serve(nil, firstSeats(15)...)
+	if left := slices.DeleteFunc(backlog, func(number uint64) bool { return len(s.Tally(number).GetSeal().GetCohort()) == 15 }); len(left) > 0 {
+		t.Errorf("%v are not over everyone", left)
 	}
 }
 

@@ -68,6 +68,7 @@ func (s *step) renew(hospital *wire.Hospital, done *wire.Tally, revived *wire.Du
 // delivered credits a hospital with a good report on t.
 func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
 	s.heardFrom(hospital)
+	hospital.BusyMs = s.At().TimeMs
 	duty.Delivered, duty.LateVouchers, duty.Silences = max(duty.Delivered, t.Number), nil, 0
 	for _, other := range hospital.Duties {
 		other.Missed = other.Missed && !s.isProgress(other, t)

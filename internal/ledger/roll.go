@@ -99,23 +99,24 @@ func (s *step) callRoll(name string) {
 		hospital, duty := s.seated(name, seat)
 		if duty.AwaySinceMs != 0 && !s.absent(hospital, duty) {
 			duty.AwaySinceMs, hasReturn = 0, hasReturn || !has(s.baseOf(name).GetSeats(), seat)
+			hospital.BusyMs = nowMs
 		}
-		isAway, wasGone := duty.AwaySinceMs != 0, has(panel.Gone, seat)
+		isAbsent, wasGone := duty.AwaySinceMs != 0, has(panel.Gone, seat)
 		switch {
-		case !wasGone && (slices.Contains(debtors, seat) || (isAway && duty.AwaySinceMs+patienceMs <= nowMs)):
+		case !wasGone && (slices.Contains(debtors, seat) || (isAbsent && duty.AwaySinceMs+patienceMs <= nowMs)):
 			gone = append(gone, seat)
 			duty.TimesGone = min(duty.TimesGone+1, mostTimesGone)
-			if !isAway { // it has no return to wait for
+			if !isAbsent { // it has no return to wait for
 				duty.TimesGone = max(duty.TimesGone, 2)
 			}
 			if duty.TimesGone > 1 {
 				duty.OutUntilMs = nowMs + patienceMs<<(2*(duty.TimesGone-1))
 			}
-		case wasGone && (isAway || nowMs < duty.OutUntilMs):
+		case wasGone && (isAbsent || nowMs < duty.OutUntilMs):
 			gone = append(gone, seat)
-		case isAway && nowMs < duty.AwaySinceMs+briefAbsenceMs:
+		case isAbsent && nowMs < duty.AwaySinceMs+briefAbsenceMs:
 			s.timeUntil(name, duty.AwaySinceMs+min(patienceMs, briefAbsenceMs))
-		case isAway:
+		case isAbsent:
 			s.timeUntil(name, duty.AwaySinceMs+patienceMs)
 		}
 		if nowMs < duty.OutUntilMs {
@@ -147,10 +148,24 @@ func (s *step) callInDebts(name string) (debtors []uint32) {
 		case t.Proof == nil && slices.ContainsFunc(lacking, func(seat uint32) bool { return !s.absent(s.seated(name, seat)) }):
 			s.giveUpUnproved(t)
 		case t.Proof != nil && s.isMostlyReported(t):
-			debtors = append(debtors, lacking...)
+			for _, seat := range lacking {
+				if ageMs < dueMs+min(dueMs, lapseStalls*int64(spec.StallMs)) && s.isCatchingUp(s.seated(name, seat)) {
+					s.timeUntil(name, s.At().TimeMs+int64(spec.SilenceMs))
+				} else {
+					debtors = append(debtors, seat)
+				}
+			}
 		default:
 			s.timeUntil(name, s.At().TimeMs+dueMs)
 		}
 	}
 	return debtors
+}
+
+// isCatchingUp reports whether a debt may be that of an honest hospital: one that has been away for less than the patience,
+// or must do other work first. It gets a respite, of ten stall times at most.
+func (s *step) isCatchingUp(hospital *wire.Hospital, duty *wire.Duty) bool {
+	spec := s.SpecOf(duty.Panel)
+	return isSilent(hospital, spec, s.faulty) || s.At().TimeMs-hospital.BusyMs < int64(spec.StallMs) ||
+		slices.ContainsFunc(hospital.Duties, func(other *wire.Duty) bool { return s.oldestDue(other) != nil })
 }

@@ -286,7 +286,7 @@ func (r *drawnRun) checkBoards(entries []*drawnEntry) {
 			return err
 		}
 		agenda := lt.Must(view.Agenda())
-		if len(agenda.Collecting)+len(agenda.Decrypting)+len(agenda.Rescoring) > 0 {
+		if len(agenda.Collecting)+len(agenda.Decrypting)+len(agenda.Turning) > 0 {
 			return fmt.Errorf("the agenda is %v", agenda)
 		}
 		return nil

@@ -15,7 +15,7 @@ import (
 func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
 	const hospitals, away = 10, 9
 	k := newTask("sepsis", hospitals)
-	k.file.Inference = challenge.InferenceRequired
+	k.file.Inference, k.file.Stall = challenge.InferenceRequired, "15s"
 	c := start(t, setup{tasks: []*task{k}})
 	c.scoreOver(hospitals, c.submit(k.linear(1)))
 
@@ -25,7 +25,7 @@ func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
 	if slices.Contains(c.cohort(first), away) {
 		t.Fatalf("a hospital that was killed is in the cohort %v", first.Hospitals)
 	}
-	c.expect("will be scored again when all are back", "status", fmt.Sprint(narrow.tally))
+	c.expect("it is being scored again over the board's hospitals", "status", fmt.Sprint(narrow.tally))
 
 	c.restart(c.Hospitals[away])
 	again := submission{model: narrow.model, id: state.RescoreID(narrow.id)}

@@ -98,5 +98,5 @@ func TestABoardFollowsAHospitalThatStaysAwayAndReturns(t *testing.T) {
 	awaitBoard(hospitals/2, best, early.tally, late.tally)
 
 	c.restart(c.Hospitals[away])
-	awaitBoard(hospitals, best, early.tally, late.tally)
+	awaitBoard(hospitals, best) // the others are not carried over
 }

@@ -138,10 +138,11 @@ type running struct {
 }
 
 type sampleFiles struct {
-	Name   string   `json:"name"`
-	Sample string   `json:"sample,omitempty"`
-	Models []string `json:"models,omitempty"`
-	Job    string   `json:"training_job,omitempty"`
+	Name    string   `json:"name"`
+	Sample  string   `json:"sample,omitempty"`
+	Models  []string `json:"models,omitempty"`
+	Job     string   `json:"training_job,omitempty"`
+	noBoard bool
 }
 
 type process struct {
@@ -165,7 +166,7 @@ func runningOf(c *local.Consortium) *running {
 	byClasses := func(a, b *wire.ChallengeSpec) int { return len(a.Targets[0].Classes) - len(b.Targets[0].Classes) }
 	for _, spec := range slices.SortedStableFunc(slices.Values(c.Challenges), byClasses) {
 		sample, models := c.Samples(spec.Name)
-		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name)})
+		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name), spec.NoBoard})
 	}
 	return r
 }
@@ -196,6 +197,9 @@ func (r *running) write(w io.Writer) {
 		"submit " + model + " --wait --receipt first.receipt",
 		"verify first.receipt --model " + model,
 		"leaderboard",
+	}
+	if first.noBoard {
+		commands = append(commands[:3], "submit "+model, "final wait")
 	}
 	if first.Job != "" {
 		commands = append(commands, "train "+inside(first.Job)+" --out trained.onnx")

@@ -237,3 +237,32 @@ func TestKillsChangeNoRankInASealedFinalAndGiveNoSecondDraw(t *testing.T) {
 	}
 	c.audit()
 }
+
+// The board has uniform noise and few bins, and the final Gaussian noise and more.
+func TestASealedFinalFollowsABoardOfFewScores(t *testing.T) {
+	closes, public, blind := time.Now().Add(time.Hour), newTask("sepsis", 5).withDefaults(), newTask("sepsis-final", 5)
+	file := public.file
+	file.Closes, file.SealedFinal, file.Bins, file.FinalBins = &challenge.Time{Time: closes}, new(true), new(uint32(8)), 16
+	file.Noise, file.Subgroups = &challenge.Noise{Epsilon: 8, Teams: 20, ScoresPerTeam: 1, Withdrawals: 10}, []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
+	plan := public.plan()
+	plan.FinalRecords = blind.plan().Records
+	c := startRogues(t, setup{challenges: []local.Challenge{plan}, hospitals: 5})
+	c.succeed("The final spends all of its budget at once", "hospital", "check", "sepsis", "--config", c.Hospitals[0].Config())
+	submit := func(team, number int) *client.Status {
+		return lt.Must(c.Client.SubmitWithBins(c.ctx, c.Teams[team].Key, "sepsis", public.linear(number).file, c.fixedBins("sepsis"), ""))
+	}
+	if r := lt.Must(c.Client.Wait(c.ctx, submit(0, 1).ID, nil)); r.Score.Privacy.Study || r.Score.Final {
+		t.Errorf("on the board, a score has %+v", r.Score.Privacy)
+	}
+	entered := submit(0, 2)
+	submit(1, 3)
+	c.expect("each is saved for the final, and gets no score before that", "status", "--key", c.teamKey(0))
+	c.expect("it does not count in the final: submission 2 does", "status", "1")
+
+	c.skipToward(closes)
+	ranked := c.waitFinal("sepsis", 2)
+	if !slices.ContainsFunc(ranked, func(r board.Ranked) bool { return r.Entered == entered.Tally && r.Bins.Len() == 16 }) {
+		t.Errorf("the finalists are submissions %d and %d", ranked[0].Entered, ranked[1].Entered)
+	}
+	c.audit()
+}

@@ -146,17 +146,19 @@ func (s *step) checkPadding(member uint32, vouch *wire.Vouch) error {
 	return errPadded("vouch")
 }
 
-// beginsWithEnoughNews spares the usual vouch that copy, which grows with the panel. It changes no verdict:
-// reports from rising seats on one tally that is collecting each count or not, whatever the others do.
+// beginsWithEnoughNews spares the usual vouch that copy, which grows with the panel. It changes no verdict: reports from different
+// seats or on different tallies that are collecting each count or not, whatever the others do, and whatever offers and jobs come before them.
 func (s *step) beginsWithEnoughNews(member uint32, vouch *wire.Vouch, all int) bool {
-	if len(vouch.Offers)+len(vouch.Jobs)+len(vouch.FalseReports) > 0 {
+	if len(vouch.FalseReports) > 0 {
 		return false // those go first
 	}
-	counted := 0
+	counted, seen := 0, map[[2]uint64]bool{}
 	for i, ref := range vouch.Reports {
-		if i > 0 && (ref.Tally != vouch.Reports[0].Tally || ref.Seat <= vouch.Reports[i-1].Seat) {
+		place := [2]uint64{ref.Tally, uint64(ref.Seat)}
+		if seen[place] {
 			return false
 		}
+		seen[place] = true
 		if t, _, _ := s.locate(ref); t != nil && t.Seal == nil && isNews(state.Progresses.Edit(s.View, state.NumberID(t.Number)), member, ref) {
 			counted += proto.Size(&wire.Vouch{Reports: vouch.Reports[i : i+1]})
 		}

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -151,5 +152,45 @@ func TestOneTeamCannotUseUpTheMembersOffersForTheOthers(t *testing.T) {
 	}
 	if saved := lt.Must(c.View().Agenda()).Tallies; saved != ledger.DailyQuota {
 		t.Errorf("another team has had %d submissions saved", saved)
+	}
+}
+
+// The rules find most vouches unpadded without trying them. [ledger.View.Trim] tries every item.
+func TestAVouchIsPaddedExactlyIfTooLittleOfItCounts(t *testing.T) {
+	const seats = 20
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), equalSets(seats, 10), "ada")
+	first, random := c.Save("ada", "sepsis", "a"), mathrand.New(mathrand.NewPCG(1, 2))
+	c.Save("ada", "sepsis", "b")
+	draw := func(most int) *wire.Vouch {
+		vouch := new(wire.Vouch)
+		for range random.IntN(most) + 1 {
+			ref := &wire.ReportRef{Tally: first + random.Uint64N(3), Seat: random.Uint32N(seats + 1), Hash: wire.Hash([]byte{byte(random.IntN(8) / 7)})}
+			vouch.Reports = append(vouch.Reports, ref)
+		}
+		if random.IntN(2) == 0 {
+			vouch.Offers = []*wire.OfferRef{{Submission: c.Submission("ada", "sepsis", "c", ledger.Day(c.At.TimeMs))}}
+		}
+		return vouch
+	}
+	verdicts := map[wire.Reason]int{}
+	for range 30 {
+		trial := c.Clone()
+		for range 20 {
+			member, vouch := random.Uint32N(4), draw(60)
+			counted, want := proto.Size(lt.Must(trial.View().Trim(member, vouch))), wire.Reason_REASON_UNSPECIFIED
+			if counted == 0 {
+				want = wire.Reason_REASON_REPLAYED
+			} else if proto.Size(vouch) > 8*counted+256 {
+				want = wire.Reason_REASON_QUOTA
+			}
+			if got := wire.ReasonOf(trial.Block(trial.Vouch(member, vouch)).Verdicts[0]); got != want {
+				t.Fatalf("%d of its %d bytes count, and the verdict is %v", counted, proto.Size(vouch), got)
+			}
+			verdicts[want]++
+		}
+	}
+	if len(verdicts) < 3 {
+		t.Errorf("the verdicts were only %v", verdicts)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
@@ -66,6 +67,7 @@ type newsroom struct {
 
 	mu    sync.Mutex
 	voted int64                   // the last height at which this member has pushed a prevote
+	told  int64                   // the last at which it has told peers that it is
 	step  *cmtproto.NewRoundStep  // not told yet, or nil
 	block *cmtproto.NewValidBlock // likewise
 	timer *time.Timer             // nil unless some news waits
@@ -87,6 +89,9 @@ func (n *newsroom) BroadcastAsync(e p2p.Envelope) {
 	mayWait := left > 0
 	switch m := e.Message.(type) {
 	case *cmtproto.NewRoundStep:
+		if n.isNeedless(m) {
+			return
+		}
 		if n.step == nil || stepOf(m).after(stepOf(n.step)) {
 			n.step = m
 		}
@@ -114,6 +119,12 @@ func (n *newsroom) BroadcastAsync(e p2p.Envelope) {
 	}
 }
 
+// isNeedless is true of the news that this member is about to cast a vote in a first round. That too only spares it a copy. It needs the lock.
+func (n *newsroom) isNeedless(m *cmtproto.NewRoundStep) bool {
+	step := cstypes.RoundStepType(m.Step)
+	return m.Round == 0 && (step == cstypes.RoundStepPrevote || step == cstypes.RoundStepPrecommit) && n.told == m.Height && n.reactor.allLinked()
+}
+
 func stepOf(m *cmtproto.NewRoundStep) position { return position{m.Height, m.Round, int8(m.Step)} }
 
 // beforeVote sends the news that waits with a prevote, so that the two share a packet. A peer must know this member's height to note its votes.
@@ -131,6 +142,7 @@ func (n *newsroom) beforeVote(vote *types.Vote) {
 func (n *newsroom) tell() {
 	var news []p2p.Envelope
 	if n.step != nil {
+		n.told = n.step.Height
 		news = append(news, p2p.Envelope{ChannelID: cmtconsensus.StateChannel, Message: n.step})
 	}
 	if n.block != nil && n.block.Height > n.reactor.decided.Load() {

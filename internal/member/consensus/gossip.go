@@ -7,7 +7,6 @@ import (
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -158,7 +157,6 @@ func heightOf(e p2p.Envelope) (height int64, round int32, ok bool) {
 type heldPeer struct {
 	p2p.Peer
 	reactor *reactor
-	toldOf  atomic.Int64 // the last height that the peer was told this member is at
 
 	mu     sync.Mutex
 	height int64     // the greatest of which gossip has had something to send
@@ -171,7 +169,7 @@ func (p *heldPeer) Send(e p2p.Envelope) bool {
 		time.Sleep(min(left, gossipPoll))
 		return false
 	}
-	return p.needsNot(e) || p.sent(e, p.Peer.Send(e))
+	return p.needsNot(e) || p.Peer.Send(e)
 }
 
 // heldFor holds nothing once a round has failed, or for a peer that is a few blocks behind. One that is far behind fetches blocks itself,
@@ -197,25 +195,10 @@ func (p *heldPeer) holdFor(height int64, length time.Duration) time.Duration {
 }
 
 // TrySend is for CometBFT.
-func (p *heldPeer) TrySend(e p2p.Envelope) bool { return p.needsNot(e) || p.sent(e, p.Peer.TrySend(e)) }
+func (p *heldPeer) TrySend(e p2p.Envelope) bool { return p.needsNot(e) || p.Peer.TrySend(e) }
 
-// needsNot is true of the news that this member is about to cast a vote in a first round. That serves only to spare it a copy from gossip.
-func (p *heldPeer) needsNot(e p2p.Envelope) bool {
+// needsNot is true of what CometBFT says as it adopts the first block, since it hangs up on whoever says that.
+func (*heldPeer) needsNot(e p2p.Envelope) bool {
 	m, ok := e.Message.(*cmtproto.NewRoundStep)
-	if !ok {
-		return false
-	}
-	if m.Height == 1 && m.LastCommitRound >= 0 {
-		return true // CometBFT says this as it adopts the first block, and hangs up on whoever does
-	}
-	step := cstypes.RoundStepType(m.Step)
-	return m.Round == 0 && (step == cstypes.RoundStepPrevote || step == cstypes.RoundStepPrecommit) && p.toldOf.Load() == m.Height && p.reactor.allLinked()
-}
-
-// sent notes whether a message has joined the link's queue, and returns that.
-func (p *heldPeer) sent(e p2p.Envelope, joined bool) bool {
-	if m, ok := e.Message.(*cmtproto.NewRoundStep); ok && joined {
-		p.toldOf.Store(m.Height)
-	}
-	return joined
+	return ok && m.Height == 1 && m.LastCommitRound >= 0
 }

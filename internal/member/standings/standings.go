@@ -48,7 +48,6 @@ type Keeper struct {
 // followed is a board as far as it has been read. What it points to is never changed.
 type followed struct {
 	spec   *wire.ChallengeSpec
-	panel  *wire.Panel
 	claim  *fair.Claim
 	ranked *board.Board   // all but the last rows
 	last   []*score.Score // at least nearRows, once it has so many
@@ -92,10 +91,6 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 	if err != nil {
 		return err
 	}
-	panel, err := v.Panel(form.TestPanel(name))
-	if err != nil {
-		return err
-	}
 	f, known := k.load(name)
 	if known && !(f.standsIn(v) && f.claim.Grow(int(end.Rows-f.rows())*rowBytes)) {
 		k.drop(name, f)
@@ -108,7 +103,6 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 			return nil
 		}
 	}
-	f.panel = panel
 	f.last, err = f.readUpTo(ctx, v, end.Rows)
 	if err != nil {
 		k.drop(name, f)
@@ -135,19 +129,20 @@ func (k *Keeper) drop(name string, f followed) {
 // standsIn reports whether the rows that have been read would give the same scores in a later state.
 func (f followed) standsIn(v *ledger.View) bool {
 	challenge, _ := v.Challenge(f.spec.Name) // what cannot be read differs
-	panel, _ := v.Panel(form.TestPanel(f.spec.Name))
-	return proto.Equal(challenge.GetSpec(), f.spec) && slices.EqualFunc(panel.GetSeats(), f.panel.Seats, func(a, b *wire.Seat) bool {
-		return a.Hospital == b.Hospital && a.Records == b.Records
-	})
+	return proto.Equal(challenge.GetSpec(), f.spec)
 }
 
 func (f followed) rows() uint64 { return uint64(len(f.ranked.Scores) + len(f.last)) }
 
 // readUpTo returns the scores that follow the ranked ones, on a board of so many rows.
 func (f followed) readUpTo(ctx context.Context, v *ledger.View, rows uint64) ([]*score.Score, error) {
+	panel, err := v.Panel(form.TestPanel(f.spec.Name))
+	if err != nil {
+		return nil, err
+	}
 	scores := slices.Clip(f.last)
 	for n := f.rows(); n < rows; n++ {
-		s, err := board.ScoreIn(v.View, f.spec.Name, n, func(row *wire.Row) (*score.Score, error) { return score.ForRanking(f.spec, f.panel, row) }, scores)
+		s, err := board.ScoreIn(v.View, f.spec.Name, n, func(row *wire.Row) (*score.Score, error) { return score.ForRanking(f.spec, panel, row) }, scores)
 		if err != nil || ctx.Err() != nil {
 			return nil, errors.Join(err, ctx.Err())
 		}

@@ -89,7 +89,7 @@ func (p *scorePage) addFigures(label string) {
 	p.Divisions = divisions(sc, p.Headline)
 }
 
-// shown leaves out the metrics, which follow from the counts, and the coverage, which a latecomer changes.
+// shown leaves out the metrics and the coverage, which follow from the rest.
 func shown(s *score.Score) (string, error) {
 	var subgroups []any
 	for _, g := range s.Subgroups {

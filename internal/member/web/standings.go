@@ -18,7 +18,6 @@ const boardsBytes = 256 << 20
 // standings is a board, ranked once for all visitors, and never changed. Its scores have titles, and no counts or figures: see [standings.scoreFor].
 type standings struct {
 	*board.Board
-	seats   int
 	cohorts []*cohort
 	claim   *fair.Claim
 }
@@ -47,18 +46,13 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	if err != nil {
 		return nil, err
 	}
-	var scores []*score.Score
-	rank := func() *board.Board { return board.New(c.ChallengeSpec, scores, c.Final) }
+	ranked := board.New(c.ChallengeSpec, nil, c.Final)
 	if held, found := s.boards.Load(name); found {
 		known := held.(*standings)
-		// A latecomer changes the coverage of every score.
-		if known.seats == len(c.panel.Seats) {
-			scores = known.Scores
-			if uint64(len(scores)) == c.Scores && known.Provisional == provisional && known.Base.Equal(base) {
-				return known, nil
-			}
-			rank = func() *board.Board { return known.With(c.ChallengeSpec, scores[len(known.Scores):]) }
+		if uint64(len(known.Scores)) == c.Scores && known.Provisional == provisional && known.Base.Equal(base) {
+			return known, nil
 		}
+		ranked = known.Board
 		s.boards.Delete(name)
 		known.claim.Release()
 	}
@@ -66,12 +60,12 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	if claim == nil {
 		return nil, errBusy
 	}
-	scores, err = appendScores(slices.Clip(scores), v, c)
+	scores, err := appendScores(slices.Clip(ranked.Scores), v, c)
 	if err != nil {
 		claim.Release()
 		return nil, err
 	}
-	b := &standings{Board: rank().On(base), seats: len(c.panel.Seats), claim: claim}
+	b := &standings{Board: ranked.On(base).With(c.ChallengeSpec, scores[len(ranked.Scores):]), claim: claim}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)

@@ -110,3 +110,15 @@ func TestGossipRestsOnlyInACalmAndForAPeerThatKeepsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEntryGoesToTheNextProposersOnlyInACalm(t *testing.T) {
+	a := startAlone(t) // which has prevoted in the first round of block 1, and is the fourth to propose
+	a.reactor.calmUntil.Store(new(time.Now().Add(time.Hour)))
+	if got, want := a.NextProposers(), []uint32{uint32(a.others[1]), uint32(a.others[2])}; !slices.Equal(got, want) {
+		t.Errorf("the next proposers are %v, want %v", got, want)
+	}
+	a.reactor.calmUntil.Store(new(time.Now()))
+	if got := a.NextProposers(); got != nil {
+		t.Errorf("after the calm an entry goes only to %v", got)
+	}
+}

@@ -74,8 +74,12 @@ func (s *step) reviewBase(name string) {
 	if len(kept) < len(base.GetSeats()) {
 		kept, _ = c.widest(kept)
 	}
-	// In the order of their merit: those that a base should have, that it may have, and that it must have rather than none.
-	choices := [][]uint32{s.notAwayFor(form.PatienceMs(s.SpecOf(name))/awayShare, name, remaining(panel, celled(panel))), remaining(panel, celled(panel)), unrevoked(panel, celled(panel))}
+	// The best choice leaves out those that are gone or long away. If that makes no cohort, a hospital that has to stay out is better than none.
+	seated := func() []uint32 { return unrevoked(panel, celled(panel)) }
+	choices := [][]uint32{s.notAwayFor(form.PatienceMs(s.SpecOf(name))/awayShare, name, remaining(panel, seated())), remaining(panel, seated()), s.notAwayFor(0, name, seated())}
+	if records == 0 || len(unrevoked(panel, slices.Clone(base.Seats))) < len(base.Seats) { // so is one that is absent, if this base can never be whole
+		choices = append(choices, seated())
+	}
 	isLost := len(kept) == 0 || records-recordsOf(panel, kept) > base.Tolerance || s.isBelowFloor(name, kept)
 	mustChange := isLost || (base.Tolerance > 0 && s.decidesResult(name))
 	if !mustChange {

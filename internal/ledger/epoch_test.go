@@ -117,6 +117,43 @@ func TestAPanelHasTwoPatchesForAbsencesThatLeaveItUnderHalf(t *testing.T) {
 	}
 }
 
+// Each search pauses all others, and both panels need theirs in the same block.
+func TestOnePanelsSearchForAPatchLeavesNoOtherWithoutOne(t *testing.T) {
+	s := newSplitStage("sepsis", "stroke")
+	for _, seat := range []uint32{5, 10} {
+		s.score(seat)
+		s.comeBack(seat)
+		s.settle()
+	}
+	var away []uint32
+	for _, cell := range s.panel().Cells {
+		away = append(away, cell.Seats[0])
+	}
+	backlog := slices.Concat(s.seal(away...), s.seal(away...))
+	for _, number := range backlog {
+		if cohort := s.Tally(number).GetSeal().GetCohort(); len(cohort) < 10 || len(away) != 4 {
+			t.Errorf("without %v, score %d on %s covers %v", away, number, s.Tally(number).Panel, cohort)
+		}
+	}
+}
+
+// Its best waited for a score when its key was revoked.
+func TestATeamThatGetsANewKeyAfterTheResultDoesNotChangeIt(t *testing.T) {
+	s := newStage(10, closesInAnHour)
+	s.scoreAmong("bob", firstSeats(10))
+	partial := s.save("ada")
+	s.report(partial, firstSeats(9)...)
+	s.wait(time.Minute, s.sealed(partial))
+	s.Accept(renouncing(s.Consortium, "ada"), s.Working("h9"))
+	s.PretendToPublish(partial)
+	s.close()
+	s.Pass(lt.RevocationMotion(s.Key("ada").Public(), s.Key("second").Public()))
+	s.serve(nil, firstSeats(10)...)
+	if !s.epochs().Result || s.agenda().Tallies != partial || s.status(partial).Standing != ledger.Unranked {
+		t.Errorf("there are %d tallies, and the board is at %v", s.agenda().Tallies, s.epochs())
+	}
+}
+
 // The hospital answers at once for every model but ada's, and so is never absent.
 func TestOneHospitalKeepsARivalUnrankedForNoLongerThanThePatience(t *testing.T) {
 	const spiteful, patience = 9, 5 * time.Minute

@@ -55,7 +55,7 @@ func TestOneSlowClockLetsNoSubmissionInAfterTheClose(t *testing.T) {
 
 func TestOneSlowClockStopsNoTimer(t *testing.T) {
 	k := newTask("sepsis", 10)
-	k.file.Silence = "5s"
+	k.file.Silence, k.file.Stall = "5s", "6s" // so that the wait for its return ends with its silence
 	c := startRogues(t, setup{tasks: []*task{k}})
 	c.Hospitals[0].Kill()
 	c.returnWithoutOne(0, 0, -24*time.Hour)

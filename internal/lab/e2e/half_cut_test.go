@@ -52,11 +52,15 @@ func scoreWhileCutFrom(t *testing.T, sample challenge.ProofSample, counts bool, 
 	c.scoreOver(15, c.submit(k.linear(1)))
 
 	line.SetCut(true)
-	for _, m := range k.linears(2, 3) {
+	for i, m := range k.linears(2, 3) {
+		longest := 30 * time.Second
+		if i == 0 && !counts { // a score without it is narrow, so the first waits for it to return
+			longest = time.Minute
+		}
 		score := c.score(c.submit(m)).Score
 		waited := score.Published.Sub(score.Saved)
 		t.Logf("the score waited %v", waited)
-		if cohort := c.cohort(score); slices.Contains(cohort, halfCut) != counts || waited > 30*time.Second {
+		if cohort := c.cohort(score); slices.Contains(cohort, halfCut) != counts || waited > longest {
 			t.Fatalf("after %v, the cohort is %v", waited, cohort)
 		}
 	}

@@ -167,7 +167,7 @@ func openRecounter(cfg *settings.Config) (*recounter, error) {
 		return nil, err
 	}
 	return &recounter{site: s, cfg: cfg, pool: pool, prover: worker.NewProver(cfg), sets: map[string]*recordset.Set{},
-		loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), supplier: delivery.NewSupplier(s, delivery.NewBroadcaster(s, true, nil))}, nil
+		loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), supplier: delivery.NewSupplier(s, delivery.NewBroadcaster(s, new(true), nil))}, nil
 }
 
 func (r *recounter) close() {

@@ -37,7 +37,7 @@ func wantOneRecall(t *testing.T, earlier, later []int) {
 	set := &recordset.Set{Spec: &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: 1}}, Records: new(records.Set)}
 	synctest.Test(t, func(t *testing.T) {
 		panel := form.TestPanel("sepsis")
-		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
+		c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, new(true), nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
 		c.History = fakeHistory{}
 		report := &assignment{coordinator: c, set: set, form: form.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
 		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true, Withdrawn: earlier}}, make(chan error, 1)

@@ -74,7 +74,7 @@ func TestAHospitalWhoseBareQuorumGivesNoCoinIsStuck(t *testing.T) {
 		t.Fatal(errors.Join(unwritten, err))
 	}
 	defer s.Close()
-	c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
+	c := &coordinator{Parts: Parts{Log: slog.New(slog.DiscardHandler), Site: s, Broadcaster: delivery.NewBroadcaster(s, new(true), nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
 	c.Log = slog.New(slog.DiscardHandler)
 	c.Seats.Set(enrolment.Seats{form.Tally.Panel: {Frozen: true}})
 	a := &assignment{coordinator: c, form: *form}

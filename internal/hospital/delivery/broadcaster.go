@@ -29,15 +29,16 @@ const ReviewEvery = 4 * time.Second
 
 // A Broadcaster takes requests to every member at once. It is safe for concurrent use.
 type Broadcaster struct {
-	members  func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
-	open     func(context.Context, *site.Member) (stream, error)
-	latest   wait.Latest[*roster]
-	change   RequestSwap // nil but in tests
-	whole    bool        // no report goes in fragments
-	coded    *fair.Rates // of the bytes of reports that go in fragments
-	uplink   uplink
-	underWay sync.Map      // by tally, each *delivery
-	refused  atomic.Uint64 // how many reports an honest member has refused
+	members   func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
+	open      func(context.Context, *site.Member) (stream, error)
+	latest    wait.Latest[*roster]
+	change    RequestSwap // nil but in tests
+	whole     bool        // no report goes in fragments
+	isSparing bool        // none goes whole because the line has room
+	coded     *fair.Rates // of the bytes of reports that go in fragments
+	uplink    uplink
+	underWay  sync.Map      // by tally, each *delivery
+	refused   atomic.Uint64 // how many reports an honest member has refused
 
 	sending    chan struct{} // is nudged for each parcel that is handed to a stream
 	departures sync.Map      // its keys are each *departure that is not over
@@ -53,9 +54,12 @@ type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*
 const Everyone = -1
 
 // NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
-func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadcaster {
+func NewBroadcaster(s *site.Site, wholeReports *bool, change RequestSwap) *Broadcaster {
 	// It keeps well within the members' limit, which fragments reach later and in bunches.
-	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports, sending: make(chan struct{}, 1), coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	b := &Broadcaster{members: s.Members, change: change, sending: make(chan struct{}, 1), coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	if wholeReports != nil {
+		b.whole, b.isSparing = *wholeReports, !*wholeReports
+	}
 	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
 		opened, err := m.Link.Open(ctx, link.RequestsStream)
 		s.NoticeRefusal(err)

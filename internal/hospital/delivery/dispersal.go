@@ -51,6 +51,9 @@ func (d *delivery) plan() parcel {
 		within = starvedTime
 	}
 	room := d.uplink.room(within) / members
+	if d.isSparing {
+		room = 0
+	}
 	fits := len(report) <= room || (crowded > faulty && len(report)*members <= fragments.CrowdedWholeBytes)
 	if !fits && d.code != nil && d.code.Suits(len(report)) && reached >= d.code.Needed() && d.coded.Take("", len(report)) == 0 {
 		d.dispersal = d.newDispersal()

@@ -175,6 +175,10 @@ func TestWholeCopiesMayTakeLongerOnlyIfAnHonestMemberIsStarved(t *testing.T) {
 			if first := d.plan().request; (first.GetReport() != nil) != c.whole || (first.Roots != nil) != c.has {
 				t.Errorf("%+v: it sends %d bytes of the report, and %d of roots", c, len(first.GetReport()), len(first.Roots))
 			}
+			b.isSparing = true
+			if d.plan().request.GetCodedReport() == nil {
+				t.Errorf("%+v: it goes whole, though the operator has said not to", c)
+			}
 		})
 	}
 }

@@ -49,10 +49,10 @@ type Config struct {
 	// Runtime would then give a team all the rights of this process: of 14 attempts from inside a child, all failed under seccomp and all succeeded
 	// unconfined. Set it only if the system cannot be changed, and the records need no protection. See journal/2027-01-04-sandbox.md.
 	RunModelsWithoutASandbox bool `toml:"run_models_without_a_sandbox,omitempty"`
-	// WholeReports sends each member a copy of every report, and no fragments, even where the line seems to have no room. Each such report saves one hop, and about
-	// a tenth of what it costs the members. It is off because that is nine times the bytes, and a hospital does it unasked as far as its line allows.
-	// Set it where a wide line has such uneven delays that it passes for a narrow one. See journal/2027-01-10-one-stream-to-each-member.md.
-	WholeReports bool `toml:"whole_reports,omitempty"`
+	// WholeReports, if true, sends each member a copy of every report, and if false sends fragments wherever those suit. Unset, a hospital sends copies as far as
+	// its line has room. Copies save one hop, and about a tenth of what a report costs the members, for nine times the bytes. Set it to false on a line that
+	// is paid for by the byte, and to true on a wide one whose uneven delays make it pass for narrow. See journal/2027-01-10-one-stream-to-each-member.md.
+	WholeReports *bool `toml:"whole_reports,omitempty"`
 
 	Limits
 

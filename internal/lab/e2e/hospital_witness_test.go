@@ -38,7 +38,7 @@ func TestNoReportLeavesBeforeItsHospitalsWitnessKnowsOfTheTally(t *testing.T) {
 	ctx, stop := context.WithCancel(c.ctx)
 	defer running.Wait()
 	defer stop()
-	cfg.WholeReports = true
+	cfg.WholeReports = new(true)
 	running.Go(func() {
 		if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), watch); err != nil {
 			t.Error(err)

@@ -4,10 +4,10 @@ from time import sleep
 
 from consortium import Consortium, each
 from lines import narrow
-from promises import TITLES
+from promises import RETURN_WAIT, TITLES
 from scenarios import SHARP_NOISE, Clients, churn, hand_over, scenario
 
-TITLES["104"] = "A hospital that a quorum cannot hear costs seconds, and one that delivers nothing at most the stall time."
+TITLES["104"] = "A hospital that a quorum cannot hear costs one wait, and one that delivers nothing at most the stall time."
 TITLES["288"] = "No one hospital sets the pace of all scores."
 STALL = 20  # seconds
 
@@ -43,7 +43,7 @@ def lapsed_leases(c: Consortium, clients: Clients, rng: random.Random) -> None:
             send_both(clients, next(teams), "288", STALL - 5)
         clients.load(0.4, teams=c.teams[6:], at_most=18).join()
     with c.fault("cut_off", ["h2"]):
-        send_both(clients, next(teams), "104", STALL - 5)
+        send_both(clients, next(teams), "104", STALL + 10)  # it waits five sixths of that for a return
 
 
 @scenario
@@ -70,6 +70,6 @@ def only_unproved_reports(c: Consortium, clients: Clients, rng: random.Random) -
     clients.submit("t0", "noisy")
     with c.fault("half_cut", rng.sample(c.hospitals, 1), rng.sample(c.members, 3)):
         clients.load(1, teams=c.teams[1:], kind="product")
-        for _ in range(3):
-            clients.submit("t0", "noisy", clients.new_model("noisy", "linear"), deadline=("104", 25))
+        for seconds in (RETURN_WAIT + 25, 25, 25):
+            clients.submit("t0", "noisy", clients.new_model("noisy", "linear"), deadline=("104", seconds))
         clients.load_over.set()

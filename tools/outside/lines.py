@@ -5,7 +5,7 @@ import subprocess
 from time import sleep
 
 from consortium import each, shell
-from promises import promise
+from promises import RETURN_WAIT, promise
 from scenarios import SHIPPED_NOISE, churn, scenario, usual_start
 from selftest import caught_by
 
@@ -158,22 +158,23 @@ def missed_deadlines(c, clients, rng):
     sleep(6)
     with c.fault("lying", ["h2"], "stall"):
         for name in c.challenges:
-            clients.submit("t0", name, clients.new_model(name, "linear"), deadline=("37", 20))
+            clients.submit("t0", name, clients.new_model(name, "linear"), deadline=("37", RETURN_WAIT + 20))
 
 
 @scenario
 def half_cut_hospital(c, clients, rng):
-    """A hospital reaches just nine members of twelve, which must cost it no score. It then reaches eight, which must cost the others only seconds."""
+    """A hospital reaches just nine members of twelve, which must cost it no score. It then reaches eight, which must cost the others one wait."""
     usual_start(c, clients, members=12, hospitals=15, teams=4, noise=SHIPPED_NOISE)
     clients.load(0.2, at_most=20)
     last, *lost = rng.sample(c.members, 4)
-    def send(promise):
-        each(lambda job: clients.submit("t0", job[0], clients.new_model(*job), deadline=(promise, 25)), zip(c.challenges, ("linear", "product")))
+    def send(promise, seconds=25):
+        each(lambda job: clients.submit("t0", job[0], clients.new_model(*job), deadline=(promise, seconds)), zip(c.challenges, ("linear", "product")))
     c.network.link(["h1"], lost, deliver=False)  # which is no fault, so promise 14 applies
     send("14")
     sleep(10)
     with c.fault("half_cut", ["h1"], [last]):
-        for _ in range(3):
+        send("37", RETURN_WAIT + 25)
+        for _ in range(2):
             send("37")
     c.network.link(["h1"], lost, deliver=True)
 

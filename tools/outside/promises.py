@@ -19,6 +19,7 @@ Findings = Iterable[tuple[object, str]]
 TITLES, CHECKS = {}, []
 QUOTA = 20
 STALL = 30  # seconds for which work may wait with nothing done, while a quorum and every hospital are up
+RETURN_WAIT = 50  # seconds for which a score that would be narrow waits for a hospital that has just gone
 GONE = 6 * 3600  # seconds of absence, which are the default patience, after which a hospital is gone
 TWO_TURNS = 10  # seconds; members take one report in 5 s from a hospital that has sent many false ones
 LOSSES = {"mae", "clipped_mae", "brier", "log_loss", "cost"}  # of which less is better
@@ -613,17 +614,17 @@ def beats(h, score, other, figure):
 
 
 def led_its_team(h, again, earlier):
-    """Whether, as a second score began, its model was its team's best over some cohort, and no score over more records had shown a better one."""
+    """Whether, as a second score began, its model was its team's best over the widest cohort that it had had."""
     figure = next(board["answer"]["rank_by"] for board in h.last_boards if board["challenge"] == again["challenge"])
     rivals = [s for s in h.last_scores.values() if (s["team"], s["challenge"], s["final"]) == (again["team"], again["challenge"], False)
               and whose(s) != whose(again) and not is_pair(h, s) and seconds(s["published"]) < seconds(again["saved"])]
-    if is_pair(h, again) or (not again["inference_proved"] and any(s["inference_proved"] for s in rivals)):
+    if is_pair(h, again):
         return False
     widest = max(s["records"] for s in earlier)
     return any(not any(set(rival["hospitals"]) == set(s["hospitals"]) and beats(h, rival, s, figure) for rival in rivals) for s in earlier if s["records"] == widest)
 
 
-@promise("110", "A second score is of an earlier submission, over a cohort that is new to it: everyone who is neither revoked nor gone.")
+@promise("110", "A second score is of an earlier submission, over a cohort that is new to it: the base of its time.")
 def second_scores(h):
     cohorts = collections.Counter((whose(s), frozenset(s["hospitals"])) for s in h.last_scores.values() if not s["final"])
     narrower = collections.Counter()
@@ -632,9 +633,10 @@ def second_scores(h):
         name = f"tally {score['tally']} over {len(cohort)} hospitals scores {score['rescores']} again"
         gone = {f["node"] for f in h.faults if f["began"] + GONE <= min(f["ended"], seconds(score["published"]))}
         sound = earlier and not earlier["final"] and whose(earlier) == whose(score) and earlier.get("bins") == score.get("bins") and cohorts[whose(score), cohort] == 1
-        yield sound and (cohort >= h.everyone(score) or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
+        yield sound and (cohort >= h.everyone(score) or len(h.panel(score)) > 50 or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
         before = [s for s in h.last_scores.values() if whose(s) == whose(score) and not s["final"] and s["tally"] < score["tally"]]
-        if sound and any(score["records"] < s["records"] for s in before):
+        was_partial = all(h.everyone(score) - revoked(h) - gone - set(s["hospitals"]) for s in before)
+        if sound and not was_partial and any(score["records"] < s["records"] for s in before):
             yield led_its_team(h, score, before), f"{name}, with fewer records, though its team had a better model"
             narrower[score["team"], score["challenge"], cohort] += 1
             wider = {frozenset(s["hospitals"]) for s in h.last_scores.values()
@@ -651,11 +653,14 @@ def nothing_stays_apart(h):
         newest = max(scores, key=lambda s: s["tally"])
         widest = set(newest["hospitals"]) if h.gone & h.everyone(newest) or h.stay_out(board["challenge"]) else h.everyone(newest)
         teams = {s["team"] for s in scores}
-        # Until the close, enough is kept to score every other team's best again. A team's best may spend that.
-        only_the_best = spare < len(teams) and closing_time(h, board["challenge"]) > h.faults_over
+        on_the_base = set(references([group["scores"] for group in board["answer"]["groups"] if group.get("is_base") and board["answer"]["base"]["tolerance"]]))
+        scores = [h.scores[ref] | {"hospitals": widest} if ref in on_the_base else h.scores[ref] for ref in references(board["answer"]["groups"])]
+        invited = (h.challenges[board["challenge"]]["noise"] or {}).get("teams", 1)
         for team in sorted(teams.difference(revoked(h))):
             own = [s for s in scores if s["team"] == team]
-            if only_the_best:
+            # Until the close, a team draws its first second score freely. More are held to a tenth of the fund, and leave a score for each team.
+            drawn = sum(s["challenge"] == board["challenge"] and s["team"] == team and bool(s.get("rescores")) for s in h.last_scores.values())
+            if (spare < invited + 1 or drawn > spare / min(invited, 10)) and closing_time(h, board["challenge"]) > h.faults_over:
                 yield not all(set(s["hospitals"]) < widest for s in own), f"even the best score of {team} is still ranked apart"
                 continue
             for score in own:
@@ -817,7 +822,7 @@ def is_swamped(score, figure):
     return summed["sigma"] * allowed_sigma(score) / score["privacy"]["sigma"] * (2 if "withdrawals" in score else 1) > summed["total"] / 10 - score["records"]
 
 
-@promise("61", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
+@promise("61", "Metrics follow from the counts, and a board ranks the scores on its base together and any other cohort by itself, best first.")
 def metrics(h):
     for score in single_scores(h):
         tables = [t for t in score.get("tables", [score]) if t.get("kind") not in ("survival", "number", "region")] if predicts(h, score) else [score]
@@ -851,7 +856,35 @@ def metrics(h):
                 else:
                     bounds[ranked].append(value)
             orders = [[ranked for ranked, _ in places], *bounds.values()]
-            yield all(order == sorted(order, reverse=True) for order in orders) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
+            yield all(order == sorted(order, reverse=True) for order in orders), f"a table of {board['challenge']} is out of order"
+
+
+@promise("61")
+def a_board_ranks_on_its_base(h):
+    for board in h.last_boards:
+        answer, base = board["answer"], board["answer"].get("base", {"hospitals": [], "records": 0, "tolerance": 0})
+        for group in answer["groups"]:
+            for listed in group["scores"]:
+                score = h.scores[listed["ref"]]
+                sizes, cohort = {name: len(table["site"]) for name, table in h.panel(score).items()}, set(score["hospitals"])
+                gap = [sum(sizes.get(name, 0) for name in names) for names in (set(base["hospitals"]) - cohort, cohort - set(base["hospitals"]))]
+                is_near = bool(base["hospitals"]) and sum(gap) <= base["tolerance"]
+                stated = [listed.get("lacks_records", 0), listed.get("other_records", 0)]
+                yield group.get("is_base", False) == is_near and (stated == gap if is_near else cohort == set(group["hospitals"])), f"tally {score['tally']} differs from the base by {gap}, and is in the wrong table or says {stated}"
+                yield base["tolerance"] <= (base["records"] / 10 if len(sizes) > 50 else 0), f"{board['challenge']} has {len(sizes)} hospitals, and the base {base}"
+        of_its_kind = [group.get("is_base", False) for group in answer["groups"] if group["inference_proved"] == answer["groups"][0]["inference_proved"]
+                       and not all(is_pair(h, h.scores[ref]) for ref in references(group["scores"]))]
+        yield not any(of_its_kind[1:]) and (board["final"] or not answer["groups"] or "base" in answer), f"{board['challenge']} does not put its base first"
+        yield not (base.get("is_result") and base["tolerance"] and not answer["provisional"]), f"the result of {board['challenge']} is not on identical patients"
+
+
+@promise("2420", "A status says whether a score is ranked, and if not, what it waits for.")
+def a_status_says_whether_a_score_is_ranked(h):
+    on_the_base = {h.scores[ref]["tally"] for board in h.last_boards for group in board["answer"]["groups"] if group.get("is_base") for ref in references(group["scores"])}
+    for status in h.last_statuses.values():
+        if status["stage"] == "published" and status["tally"] in h.last_scores and not h.last_scores[status["tally"]]["final"]:
+            yield (status["standing"] == "ranked") == (status["tally"] in on_the_base) and (status["standing"] in ("ranked", "scored again") or status.get("unranked")), \
+                f"tally {status['tally']} is said to be {status['standing']}: {status.get('unranked')}"
 
 
 @promise("31", "A receipt verifies offline, and not with one bit changed.")

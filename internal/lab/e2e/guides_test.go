@@ -36,14 +36,15 @@ func TestGuides(t *testing.T) {
 	g.expect("operations#Health, metrics and logs", first, `live\nready\n`, `tallyboard_member_`)
 	g.run("api#A member's API", first)
 
-	g.run("organiser#Describe the challenge", organiser)
+	g.run("organiser#Describe the challenge", organiser.saying("2030-", "2100-"))
 	organiser.write("sample.csv", readmissions(0))
-	organiser.shell(`sed -i '1i sample = "sample.csv"\nfinal = true\ncloses = 2100-01-01T00:00:00Z' challenge.toml`)
-	// Two hundred records are too few for noise, and the test expects exact figures.
-	organiser.shell(`sed -i 's/^noise = .*/noise = "off"/' challenge.toml`)
+	organiser.shell(`sed -i '1i sample = "sample.csv"' challenge.toml`)
+	g.expect("organiser#Describe the challenge 2", organiser, `These terms suit 7000 records`)
+	// Two hundred records are too few for noise, and the test expects exact figures, on a leaderboard.
+	organiser.shell(`sed -i -e 's/^noise = .*/noise = "off"/' -e '/^leaderboard = /d' -e '/^rank_by = /d' challenge.toml`)
 	// So few are proved exactly in any case.
 	organiser.shell(`sed -i 's/^# proof_sample = .*/proof_sample = "all"/' challenge.toml`)
-	g.run("organiser#Check the sample", organiser)
+	g.run("organiser#Describe the challenge 2", organiser)
 	g.run("member#Admit hospitals and challenges", first)
 	codes := strings.Fields(first.shell("cat invitations.txt"))
 	overruling := func(h *party) *party {

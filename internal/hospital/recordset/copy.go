@@ -56,7 +56,7 @@ func arrayOf[T any](values *[]T) array {
 // arrays lists all that a run or a proof reads, but the features' file.
 func (s *Set) arrays(p *inferenceprover.Parts) []array {
 	all := []array{arrayOf(&s.kinds), arrayOf(&s.Records.Truths),
-		arrayOf(&p.Seed), arrayOf(&p.Enrolment), arrayOf(&p.Blinders), arrayOf(&p.Features), arrayOf(&p.RecordAt), arrayOf(&p.Rows)}
+		arrayOf(&p.Seed), arrayOf(&p.Enrolment), arrayOf(&p.Blinders), arrayOf(&p.Features), arrayOf(&p.RecordAt), arrayOf(&p.Checksums), arrayOf(&p.Rows)}
 	for i := range p.Packed {
 		all = append(all, arrayOf(&p.Packed[i]))
 	}

@@ -48,13 +48,26 @@ func (s *Set) takeChecksums() (err error) {
 	return err
 }
 
-// Verify must follow each use of the records whose outcome may leave the hospital. It reads all that the set keeps on disk, whatever that holds.
-func (s *Set) Verify() error {
+// Verify must follow each use of the records whose outcome may leave the hospital, unless that is a proof of inference which has succeeded:
+// its commitment checks each feature that it reads, and its own check fails on any other damage. It reads all that the set keeps on disk, whatever that holds.
+func (s *Set) Verify() error { return s.verify(func(*os.File) bool { return true }) }
+
+// verifyIDs is Verify for a use of the ids alone.
+func (s *Set) verifyIDs() error {
+	hashes, _ := s.findOnDisk(arrayOf(&s.Records.IDHashes).bytes)
+	loose, _ := s.findOnDisk(arrayOf((*[]uint64)(&s.looseIDs)).bytes)
+	return s.verify(func(file *os.File) bool { return file == hashes || file == loose })
+}
+
+func (s *Set) verify(wasUsed func(*os.File) bool) error {
 	defer runtime.KeepAlive(s)
 	if s.checksums == nil {
 		return nil
 	}
 	for file, want := range s.checksums.of {
+		if !wasUsed(file) {
+			continue
+		}
 		if got, err := checksumOf(file); err != nil || got != want {
 			s.checksums.damaged.Store(true)
 		}

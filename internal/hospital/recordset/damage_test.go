@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
@@ -54,6 +55,22 @@ func TestDamageToAnyFileOfASetIsFoundOnTheNodeAndOnAWorker(t *testing.T) {
 				t.Errorf("%s: it gives %v", name, err)
 			}
 		}
+	}
+}
+
+func TestNoPatientIsLookedForAmongDamagedIDs(t *testing.T) {
+	text := []byte("id,x,y\n")
+	for i := range mostColumnBytes / 32 {
+		text = fmt.Appendf(text, "p%d,%d,%s\n", i, i%90, []string{"well", "ill"}[i%2])
+	}
+	set := lt.Must(testLoader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", string(text)), form.TestPanel("first"), ht.Spec("first")))
+	if places, err := set.Locate([]string{"p7"}, settings.Limits{}); err != nil || !slices.Equal(places, []int{7}) {
+		t.Fatalf("it finds %v: %v", places, err)
+	}
+	hashes, _ := set.findOnDisk(arrayOf(&set.Records.IDHashes).bytes)
+	lt.Must(hashes.WriteString("rot"))
+	if _, err := set.Locate([]string{"p0"}, settings.Limits{}); !errors.Is(err, ErrDamaged) || !set.IsDamaged() {
+		t.Errorf("once the first id is damaged, it gives %v", err)
 	}
 }
 

@@ -85,6 +85,9 @@ func (s *Set) Locate(ids []string, l settings.Limits) ([]int, error) {
 	}
 	places, loose := s.PlacesOf(ids), records.Loosen(ids)
 	inAnySpelling := compare(s, s, fmt.Sprintf("spellings of %q", ids), func(_, _ *records.Set) int { return s.looseIDs.Shared(loose) })
+	if !compare(s, s, fmt.Sprintf("soundness after finding %q", ids), func(_, _ *records.Set) bool { return s.verifyIDs() == nil }) {
+		return nil, ErrDamaged
+	}
 	for _, r := range s.rival {
 		if (r.named || l.IDColumn == "") && (r.ids == nil || len(places)+r.ids.Shared(loose) > 0) {
 			return nil, s.doubtOver(r)

@@ -102,9 +102,6 @@ func (t *task) proveFor(ctx context.Context, f *form.Form) (_ *Draft, err error)
 		return err
 	})
 	cores.release()
-	if err == nil {
-		err = t.set.Verify() // a second commitment, to the true results, would go on record as a lie
-	}
 	if err != nil {
 		return nil, err
 	}

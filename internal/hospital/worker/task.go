@@ -111,7 +111,7 @@ func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
 	}
 	defer outbox.Release()
 	draft, err := t.compute(ctx, m)
-	if ctx.Err() == nil && !errors.Is(err, schedule.ErrChangedTier) {
+	if (err != nil || t.proof == nil) && ctx.Err() == nil && !errors.Is(err, schedule.ErrChangedTier) {
 		err = cmp.Or(t.set.Verify(), err)
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
@@ -66,7 +67,7 @@ func (c *Commitment) fits(m *inference.Model) bool {
 }
 
 // Commit evaluates the model on every record, and commits to the outcomes, on as
-// many cores as there are workers.
+// many cores as there are workers. It returns [ErrWitness] if any feature is not as it was enrolled, as when a disk has changed it.
 //
 // The same subject gives the same commitment. A hospital gets a coin for only one,
 // so that is what lets it carry on after a restart, with nothing on its disk.
@@ -74,16 +75,25 @@ func (t *TestSet) Commit(ctx context.Context, s inference.Subject, workers int) 
 	if err := t.check(&s); err != nil {
 		return nil, err
 	}
-	const least, most = 64, 1024
+	const least, most = checkedTogether, 16 * checkedTogether
 	pool, recordsTogether := parallel.New(ctx, workers), most
 	if limit := s.Model.Program.MostEvaluating; limit > 0 { // such a model takes long enough for fewer to be worth a task
 		pool, recordsTogether = pool.AtMost(limit), least
 	}
 	outcomes, n, tables := make([]uint16, len(t.rows)), len(t.Schema.Features), t.Tables()
+	var isDamaged atomic.Bool
 	if err := pool.Split(t.Records, recordsTogether, func(from, to int) {
 		s.Model.Program.Evaluate(t.features[from*n:to*n], outcomes[from*tables:to*tables])
+		for ; from < to; from += checkedTogether { // while they are in the cache
+			if t.checksumFrom(from) != t.checksums[from/checkedTogether] {
+				isDamaged.Store(true)
+			}
+		}
 	}); err != nil {
 		return nil, err
+	}
+	if isDamaged.Load() { // a second commitment, to the true results, would go on record as a lie
+		return nil, ErrWitness
 	}
 	if !placesAreRecords(t.Pagination) {
 		outcomes = byPlace(t, outcomes)

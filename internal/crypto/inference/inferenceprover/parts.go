@@ -14,13 +14,14 @@ type Parts struct {
 	Seed, Enrolment    []byte
 	Blinders           []group.Scalar
 	Features, RecordAt []int32
+	Checksums          []uint32
 	Rows               []uint16
 	Packed             [][]scalars.Limbs
 }
 
 // Parts returns the set's own arrays, which must not be changed.
 func (t *TestSet) Parts() Parts {
-	return Parts{t.seed[:], t.enrolment.Encoded, t.blinders, t.features, t.recordAt, t.rows, slices.Clone(t.packed)}
+	return Parts{t.seed[:], t.enrolment.Encoded, t.blinders, t.features, t.recordAt, t.checksums, t.rows, slices.Clone(t.packed)}
 }
 
 // Reopen undoes [TestSet.Parts], and keeps the arrays.
@@ -29,8 +30,9 @@ func Reopen(schema inference.Schema, p Parts) (*TestSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(p.Seed) != 32 || len(p.Blinders) != len(e.Points) || len(p.Packed) != e.Packs() || len(p.Features) != e.Records*len(schema.Features) {
+	if len(p.Seed) != 32 || len(p.Blinders) != len(e.Points) || len(p.Packed) != e.Packs() || len(p.Features) != e.Records*len(schema.Features) ||
+		len(p.Checksums) != inference.Ceil(e.Records, checkedTogether) {
 		return nil, ErrWitness
 	}
-	return &TestSet{Pagination: e.Pagination, enrolment: e, seed: [32]byte(p.Seed), features: p.Features, recordAt: p.RecordAt, rows: p.Rows, packed: p.Packed, blinders: p.Blinders}, nil
+	return &TestSet{Pagination: e.Pagination, enrolment: e, seed: [32]byte(p.Seed), features: p.Features, checksums: p.Checksums, recordAt: p.RecordAt, rows: p.Rows, packed: p.Packed, blinders: p.Blinders}, nil
 }

@@ -3,9 +3,11 @@ package inferenceprover
 import (
 	"context"
 	"encoding/binary"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
@@ -20,7 +22,8 @@ type TestSet struct {
 	*inference.Pagination
 	enrolment *inference.Enrolment
 	seed      [32]byte
-	features  []int32 // by record
+	features  []int32  // by record
+	checksums []uint32 // of each run of those
 
 	// These are by place, which in the first table differs from the record's number only if there is a front.
 	// Only the rows are for every table.
@@ -71,6 +74,9 @@ func EnrolInto(ctx context.Context, store PackStore, schema inference.Schema, co
 		return nil, ErrWitness
 	}
 	t := &TestSet{Pagination: p, seed: seed, features: features}
+	for first := 0; first < t.Records; first += checkedTogether {
+		t.checksums = append(t.checksums, t.checksumFrom(first))
+	}
 	t.recordAt, err = arrange(schema, rows)
 	if err != nil {
 		return nil, err
@@ -102,6 +108,14 @@ func (t *TestSet) Enrolment() *inference.Enrolment { return t.enrolment }
 func (t *TestSet) record(number int) []int32 {
 	n := len(t.Schema.Features)
 	return t.features[number*n:][:n]
+}
+
+// checkedTogether is how many records have one checksum.
+const checkedTogether = 64
+
+func (t *TestSet) checksumFrom(first int) uint32 {
+	values := len(t.Schema.Features) * min(checkedTogether, t.Records-first)
+	return crc32.Checksum(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(t.record(first)))), 4*values), crc32.MakeTable(crc32.Castagnoli))
 }
 
 func admits(s inference.Schema, features []int32, rows []int) bool {

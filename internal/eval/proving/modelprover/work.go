@@ -35,6 +35,8 @@ const (
 	perCount = 5 * time.Nanosecond
 	// An integer model's cost allows too little for loading records of over fittedFeatures. Each ten more take perTenFeatures beyond it.
 	fittedFeatures, perTenFeatures = 32, 14 * time.Nanosecond
+	// checkedInANanosecond is how many features pass through their checksum in that time.
+	checkedInANanosecond = 4
 )
 
 // WorkOf returns the work of a report on so many records.
@@ -47,6 +49,7 @@ func workOf(m *proving.Model, records int, sampling *wire.Sampling, accelerated 
 	n := time.Duration(records)
 	work.Commit.Serial += n * time.Duration(len(m.Layout.Tables)) * perCount
 	loading := time.Duration(max(len(m.Counted.Features)-fittedFeatures, 0)) * perTenFeatures / 10
+	loading += time.Duration(len(m.Counted.Features)) / checkedInANanosecond
 	evaluation := n * (m.Running() + loading)
 	if most := m.Program.MostEvaluating; most > 0 && most < runtime.GOMAXPROCS(0) { // the other cores are idle
 		evaluation = evaluation / time.Duration(most) * time.Duration(runtime.GOMAXPROCS(0))

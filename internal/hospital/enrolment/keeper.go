@@ -53,6 +53,7 @@ type Keeper struct {
 
 	mu       sync.Mutex // guards these, and is held while the seats are set from them
 	rereader settings.Rereader
+	read     *settings.Config     // what that gave last
 	joined   []settings.Challenge // in the last settings that could be read
 	gate
 }
@@ -166,14 +167,15 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 	cfg, err := k.rereader.Read(k.configPath)
 	if err == nil {
 		cfg.Data = k.registrar.site.Data // another takes a restart
-		if joined := cfg.Joined(); !reflect.DeepEqual(joined, k.joined) {
+		if cfg != k.read && !reflect.DeepEqual(cfg.Joined(), k.joined) {
 			earlier := k.listed
-			k.joined, changed = joined, true
-			k.listed, _ = settings.Listings(joined) // they were checked as they were read
+			k.joined, changed = cfg.Joined(), true
+			k.listed, _ = settings.Listings(k.joined) // they were checked as they were read
 			if !slices.EqualFunc(earlier, k.listed, func(a, b settings.Listing) bool { return a.Retired == b.Retired }) {
 				wait.Nudge(k.memoDue)
 			}
 		}
+		k.read = cfg
 		withdrawn, err = cfg.ReadWithdrawn()
 		err = errors.Join(err, k.registrar.memory.HeedSettings(k.listed))
 	}

@@ -6,9 +6,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/host/config"
@@ -111,7 +114,7 @@ type Rereader struct {
 // Read is [ReadConfig], but may return what it returned before.
 func (r *Rereader) Read(path string) (*Config, error) {
 	// It is read only once, since a second reading could find it empty, in the middle of a save.
-	text, err := textfile.Read(path)
+	text, err := readOften(path)
 	if err != nil {
 		return nil, err
 	}
@@ -144,6 +147,28 @@ func (r *Rereader) Read(path string) (*Config, error) {
 	}
 	r.text, r.last = string(text), cfg
 	return cfg, nil
+}
+
+// readOften is [textfile.Read] for a file that is read dozens of times for each report. It makes four system calls where that makes ten.
+func readOften(path string) (content []byte, _ error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.ENOENT) {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	if err != nil {
+		return textfile.Read(path) // which tries again after a signal, and words the error
+	}
+	defer unix.Close(fd)
+	for buffer := [4 << 10]byte{}; ; {
+		n, err := unix.Read(fd, buffer[:])
+		if err != nil {
+			return textfile.Read(path)
+		}
+		if n == 0 {
+			return textfile.Decode(content), nil
+		}
+		content = append(content, buffer[:n]...)
+	}
 }
 
 // Threads is for Go's scheduler: one for each core, and one for the network. More would only spin, and join in each collection.

@@ -28,7 +28,7 @@ func (c *Config) withdrawnList() string {
 // ReadWithdrawn returns the ids that are on either list, each once and the earliest first. A list that the settings name must be there.
 func (c *Config) ReadWithdrawn() (ids []string, _ error) {
 	for _, path := range []string{c.withdrawnList(), filepath.Join(c.Data, withdrawnFile)} {
-		text, err := textfile.Read(path)
+		text, err := readOften(path)
 		if err != nil && (path == c.Withdrawn || !errors.Is(err, fs.ErrNotExist) || isLink(path)) {
 			return nil, fmt.Errorf("the patients who have withdrawn: %w; restore that file, from a backup or from the data folder's %s", err, withdrawnFile)
 		}

@@ -2,7 +2,6 @@ package hospital
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 
@@ -60,7 +59,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	}
 	defer w.Close()
 	support := sandbox.Probe()
-	log.Info("hospital started", "name", cfg.Name, "cores", cfg.UsableCores(), "slowness", fmt.Sprintf("%.1f", w.Slowness()), "sandbox", support.String())
+	log.Info("hospital started", "name", cfg.Name, "cores", cfg.UsableCores(), "sandbox", support.String())
 	if !support.Sufficient() {
 		log.Warn("models run without a sandbox, as the settings allow")
 	}

@@ -13,6 +13,9 @@ import (
 // sandbox, and the counts follow from the identity key and the ledger, so it needs no note for an audit.
 func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 	modelMemory.Release()
+	if err := t.worker.awaitTiming(ctx); err != nil {
+		return err
+	}
 	plan, err := t.form.Plan()
 	if err != nil {
 		return err

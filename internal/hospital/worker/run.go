@@ -142,6 +142,9 @@ func (t *task) isLarge() bool {
 
 // count runs a model in the sandbox, within a time slot, and returns the counts of its report.
 func (t *task) count(ctx context.Context, m recordset.Subject) (counts *recordset.Results, err error) {
+	if err := t.worker.awaitTiming(ctx); err != nil {
+		return nil, err
+	}
 	if change := t.worker.hooks.Cost; change != nil {
 		change(m.Sandboxed)
 	}

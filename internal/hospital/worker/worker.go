@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -17,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -26,6 +28,9 @@ const (
 	IdleAfter = time.Minute
 	// warmChildren lets a run follow a short one without waiting for a child to start.
 	warmChildren = 3
+	// timingPatience is how long a start waits to hear that the sandboxes work. They have the lowest priority, so on a busy machine
+	// that can take minutes, and proofs need none.
+	timingPatience = 2 * time.Second
 )
 
 // A Worker has one machine's cores, memory and sandboxes. It is safe for concurrent use.
@@ -35,7 +40,10 @@ type Worker struct {
 	pool        *sandbox.Pool
 	prover      *prover.Shared
 	spare       prover.Spare
-	slowness    float64 // of this machine, against the costs of models
+	slowness    float64       // of this machine, against the costs of models
+	timed       chan struct{} // is closed once that is set; nil if a test has set it
+	timing      sync.WaitGroup
+	stopTiming  context.CancelFunc
 	proverSpeed proverSpeed
 	scheduler   *schedule.Scheduler
 }
@@ -53,7 +61,7 @@ type Hooks struct {
 // A Falsifier says that a hospital is to commit to a false result for every nth record, or with 0 for none.
 type Falsifier func(tally *wire.Tally, isSampled bool) (n int, _ error)
 
-// New starts the sandboxes, and times this machine in one.
+// New starts the sandboxes, and begins to time this machine in one.
 func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hooks) (*Worker, error) {
 	pool, err := NewPool(cfg)
 	if err != nil {
@@ -64,23 +72,61 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 	if hooks.OutboxBytes != 0 {
 		w.scheduler.SetOutbox(hooks.OutboxBytes)
 	}
-	w.slowness, err = pool.Slowness(ctx)
-	if err != nil {
-		pool.Close()
+	ctx, w.stopTiming = context.WithCancel(ctx)
+	w.timed = make(chan struct{})
+	unfit := make(chan error, 1)
+	w.timing.Go(func() { w.timeMachine(ctx, unfit) })
+	select {
+	case err := <-unfit:
+		w.Close()
 		return nil, err
+	case <-w.timed:
+	case <-time.After(timingPatience):
 	}
-	pool.Release() // most hospitals run only integer models
 	return w, nil
 }
 
-// Slowness returns how many times longer a model takes here than its cost says.
-func (w *Worker) Slowness() float64 { return w.slowness }
+// timeMachine sets the slowness, however many tries that takes. It passes on its first failure.
+func (w *Worker) timeMachine(ctx context.Context, unfit chan<- error) {
+	defer w.pool.Release() // most hospitals run only integer models
+	for failures := 0; ; failures++ {
+		slowness, err := w.pool.Slowness(ctx)
+		if err == nil {
+			w.slowness = slowness
+			w.log.Info("timed this machine", "slowness", fmt.Sprintf("%.1f", slowness))
+			close(w.timed)
+			return
+		}
+		if failures == 0 {
+			unfit <- err
+		}
+		if !wait.For(ctx, wait.Backoff(failures, firstRetry, longestRetry)) {
+			return
+		}
+		w.log.Warn("could not time this machine, and runs no unproved model and no training until it has", "reason", err)
+	}
+}
+
+// awaitTiming must precede any use of the slowness.
+func (w *Worker) awaitTiming(ctx context.Context) error {
+	if w.timed == nil {
+		return nil
+	}
+	select {
+	case <-w.timed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // Cores returns how many cores it runs models on.
 func (w *Worker) Cores() int { return w.scheduler.Cores.Capacity }
 
 // Close ends the sandboxes and the provers that no task has to itself.
 func (w *Worker) Close() {
+	w.stopTiming()
+	w.timing.Wait()
 	w.pool.Close()
 	w.prover.Close()
 	w.spare.Close()

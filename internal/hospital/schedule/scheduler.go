@@ -207,12 +207,13 @@ func (s *Scheduler) QueueToOpenProof(t Turn) *Permit { return s.openProofs.Queue
 //
 // The others stand idle while its serial part runs. So it waits for no more than keeps that waste to a quarter of
 // its parallel part, nor for over half of the cores, which would stand idle while it gathered them.
+// Of spare ones it may take half however long that part is, since a score waits for its slowest hospital.
 // The more steps are waiting, the more that waste costs, and the longer this one may take.
 func (s *Scheduler) CoresFor(serial, parallel time.Duration) (least, most int) {
 	fewest, ratio := CeilDiv(s.Cores.Capacity, 2*maxRuns), int((parallel+serial/2)/max(serial, 1))
 	bearable := longStep * time.Duration(1+2*s.Cores.backlog()/s.Cores.Capacity)
 	least = max(fewest, min(CeilDiv(int(parallel), int(bearable)), 1+ratio/4, CeilDiv(s.Cores.Capacity, 2)))
-	return least, max(least, min(CeilDiv(int(parallel), int(briefStep)), 1+ratio, s.Cores.Capacity))
+	return least, max(least, min(CeilDiv(int(parallel), int(briefStep)), max(1+ratio, s.Cores.Capacity/2), s.Cores.Capacity))
 }
 
 // QueueToProve asks for a turn at making a proof.

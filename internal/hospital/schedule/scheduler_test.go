@@ -165,7 +165,7 @@ func TestAStepOfAProofTakesTheCoresThatItCanUse(t *testing.T) {
 	for _, c := range []struct {
 		serial, parallel time.Duration
 		least, most      int
-	}{{0, 1000 * ms, 4, 8}, {5 * ms, 250 * ms, 3, 8}, {40 * ms, 50 * ms, 1, 2}, {100 * ms, 300 * ms, 1, 4}, {ms, 5 * ms, 1, 1}} {
+	}{{0, 1000 * ms, 4, 8}, {5 * ms, 250 * ms, 3, 8}, {40 * ms, 50 * ms, 1, 4}, {40 * ms, 15 * ms, 1, 2}, {100 * ms, 300 * ms, 1, 4}, {ms, 5 * ms, 1, 1}} {
 		if least, most := New(8).CoresFor(c.serial, c.parallel); least != c.least || most != c.most {
 			t.Errorf("%+v: it waits for %d cores, and takes %d", c, least, most)
 		}

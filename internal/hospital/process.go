@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/host/sysmon"
 	"github.com/tallyboard/tallyboard/internal/host/trouble"
 )
 
@@ -17,9 +18,7 @@ func FitProcess(cfg *settings.Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.Threads())
 	}
-	if cfg.Threads() == 1 {
-		calmSysmon()
-	}
+	sysmon.Calm()
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") && (cfg.Monitor == "" || cfg.MemoryMiB == heap.LeastBound) {
 		runtime.MemProfileRate = 0 // its tables take 2 MB, which is a tenth of a small node
 	}

@@ -10,6 +10,7 @@
 //	heap      paces the garbage collector for a node
 //	monitor   serves health, metrics and profiles
 //	original  tells the data folder that a node left from a copy of it
+//	sysmon    keeps Go's monitor thread from waking so often
 //	textfile  reads text that may begin with a byte order mark
 //	progress  lets long work say how far it has come
 //	trouble   waits for a thread that is refused, and stops a process whose disk fails under a mapping

@@ -88,8 +88,8 @@ func Start(o Options) (*Process, error) {
 		// Pdeathsig fires when the thread that started the child ends, so that thread is kept from other goroutines.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		// The child inherits this. Go's monitor thread would otherwise wake every 20 microseconds after each request.
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(2*time.Millisecond), 0, 0, 0)
+		// The child inherits this. With a node's own slack, each core that joins in a loop would come that much late.
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(50*time.Microsecond), 0, 0, 0)
 		defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
 		child, err := os.StartProcess("/proc/self/exe", []string{processName, fmt.Sprint(o.GarbageBytes, o.MostGarbageBytes, o.UsualBytes, o.MostBytes)}, &os.ProcAttr{
 			Dir: "/", Env: []string{"GOMAXPROCS=" + strconv.Itoa(o.Cores), "MALLOC_ARENA_MAX=1"}, Files: []*os.File{null, null, null, controlFD: theirs},

@@ -23,6 +23,7 @@ import (
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/host/sysmon"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -43,6 +44,7 @@ func init() {
 		return
 	}
 	runtime.MemProfileRate = 0 // nobody could fetch the profile, whose tables take 2 MB
+	sysmon.Calm()
 	var o Options
 	_, err := fmt.Sscan(os.Args[1], &o.GarbageBytes, &o.MostGarbageBytes, &o.UsualBytes, &o.MostBytes)
 	if o.GarbageBytes >= hugePagesFrom {

@@ -1,4 +1,4 @@
-package hospital
+package sysmon
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ import (
 
 // A later Go might start its threads in another order. Time slots would then end late on one of them.
 func TestOnlyAThreadThatRunsNoGoroutineIsCalmed(t *testing.T) {
-	calmSysmon()
+	Calm()
 	threads, err := os.ReadDir("/proc/self/task")
 	if err != nil {
 		t.Fatal(err)

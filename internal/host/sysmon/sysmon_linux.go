@@ -1,4 +1,5 @@
-package hospital
+// Package sysmon keeps Go's monitor thread from waking so often.
+package sysmon
 
 /*
 #include <signal.h>
@@ -6,14 +7,21 @@ package hospital
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static void slacken(int signal) { prctl(PR_SET_TIMERSLACK, 2000000); }
+static _Atomic int isSlack;
+
+static void slacken(int signal) {
+	prctl(PR_SET_TIMERSLACK, 2000000);
+	isSlack = 1;
+}
 
 // Without privileges a thread can set only its own slack, so it is sent a signal that Go and the C library have no use for.
 static void slackenTimersOf(int thread) {
 	struct sigaction action = {.sa_handler = slacken, .sa_flags = SA_ONSTACK | SA_RESTART};
 	sigfillset(&action.sa_mask);
-	if (sigaction(SIGRTMAX, &action, 0) == 0) {
-		syscall(SYS_tgkill, getpid(), thread, SIGRTMAX);
+	if (sigaction(SIGRTMAX, &action, 0) == 0 && syscall(SYS_tgkill, getpid(), thread, SIGRTMAX) == 0) {
+		for (int looks = 0; looks < 1000 && !isSlack; looks++) {
+			usleep(50);
+		}
 	}
 }
 */
@@ -24,9 +32,11 @@ import (
 	"strconv"
 )
 
-// calmSysmon lets Go's monitor thread sleep for 2 ms at a time. After each message from a member it would otherwise wake
-// every 20 microseconds, which adds a fifteenth to a small node's CPU. If this fails, the node only uses that much more.
-func calmSysmon() {
+// Calm lets that thread sleep for 2 ms at a time. After each message it would otherwise wake every 20 microseconds, which adds
+// a fifteenth to a small node's CPU. If this fails, the process only uses that much more. It returns once that is done, so a process may then confine itself.
+//
+// No other thread must get so much slack. One that is about to take a goroutine from another first sleeps for 3 microseconds.
+func Calm() {
 	if thread := sysmonThread(); thread != 0 {
 		C.slackenTimersOf(C.int(thread))
 	}

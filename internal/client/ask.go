@@ -60,8 +60,8 @@ var errHandedOver = errors.New("the members have changed")
 func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u *upload, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	asked := c.present()
-	q := newInquiry(c.preferredFor(p), asked.faulty())
+	asked, callsOften := c.present(), c.calls.areMany()
+	q := newInquiry(c.preferredFor(p, callsOften), asked.faulty())
 	if u != nil {
 		putFirst(q.unasked, u.first)
 	}
@@ -106,6 +106,9 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u
 				continue
 			}
 			if err == nil {
+				if callsOften && p != &c.writes && p.isLate(r.took) { // a member that is short of cores or behind mostly stays so for a while
+					c.passOver(r.from)
+				}
 				p.observe(r.took)
 				q.settle(r.from, delay)
 				return value, nil

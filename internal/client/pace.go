@@ -27,6 +27,9 @@ func (p *pace) delay() time.Duration {
 	return max(min(3*time.Duration(p.typical.Load()), longestDelay), p.least)
 }
 
+// isLate reports whether a call took half as long again as is typical.
+func (p *pace) isLate(took time.Duration) bool { return int64(took) > p.typical.Load()*3/2 }
+
 func (p *pace) observe(took time.Duration) {
 	typical := p.typical.Load()
 	p.typical.Store(typical + (int64(min(took, longestDelay))-typical)/8)

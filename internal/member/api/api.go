@@ -67,6 +67,7 @@ type Server struct {
 	intake    *intake
 	shrunk    *shrunkModels
 	digests   *lru.Cache[string, []byte] // of models' chunks, by the model's hash
+	answers   *lru.Cache[question, *wire.StateProof]
 	standings *standings.Keeper
 }
 
@@ -78,7 +79,8 @@ func New(c Config) *Server {
 	in.isStarved = c.Tallies.IsStarved
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
 	digests, _ := lru.New[string, []byte](rememberedDigests) // it refuses only a size below 1
-	return &Server{Config: c, digests: digests, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
+	answers, _ := lru.New[question, *wire.StateProof](keptAnswers)
+	return &Server{Config: c, digests: digests, answers: answers, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.

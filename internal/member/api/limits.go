@@ -35,7 +35,8 @@ type limits struct {
 	leaving map[string]chan struct{} // by class too: see maxLeaving
 	scratch *fair.Pool               // of the disk, for the wide receipts that are being sent
 
-	cores     *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
+	cores     *fair.Turns // for state proofs and other short work
+	admission *fair.Turns // for compiling models, behind which no read must wait. With those, it leaves some cores to checking reports
 	disk      *fair.Turns // for reading blobs, which need not wait behind those
 	bulk      *fair.Turns // for reading large models, which no other blob must wait behind
 	wide      *fair.Turns // for the state proofs of the widest panels: see wideProofBytes
@@ -93,7 +94,8 @@ func newLimits(peers, cores int) *limits {
 		},
 		scratch: fair.NewPool(768 << 20),
 
-		cores:     fair.NewTurns(max(cores/2, 2)),
+		cores:     fair.NewTurns(max(cores/4, 2)),
+		admission: fair.NewTurns(max(cores/2, 2)),
 		disk:      fair.NewTurns(2),
 		bulk:      fair.NewTurns(2),
 		wide:      fair.NewTurns(1),
@@ -225,7 +227,13 @@ func (l *limits) leastBusy(challenges []string) string {
 
 // inTurn runs the costly part of a request when its caller's turn comes.
 func (s *Server) inTurn(ctx context.Context, work func() error) error {
+	defer steps.Time("turn")()
 	return s.limits.cores.Do(ctx, accountOf(ctx).ownerOrNil(), work)
+}
+
+// admitInTurn is that for admitting a model.
+func (s *Server) admitInTurn(ctx context.Context, admit func() error) error {
+	return s.limits.admission.Do(ctx, accountOf(ctx).ownerOrNil(), admit)
 }
 
 // allowMessage reports whether a peer is within its rates. Any message may be lost, so the rest are dropped.

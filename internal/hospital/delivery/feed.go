@@ -3,6 +3,9 @@ package delivery
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -10,21 +13,27 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-var errFeedEnded = errors.New("it ended the feed")
+// These bound the assignments that wait for a follower, or that it is taking. One that falls further behind loses its feed.
+const mostWaiting, mostWaitingBytes = 256, link.MaxRequest + link.MaxAnswerBytes
+
+var (
+	errFeedEnded = errors.New("it ended the feed")
+	errBehind    = errors.New("this hospital has not kept up with its feed")
+)
 
 // A feed is the wish to follow one member's duties. Its last two fields are under its route's lock.
 type feed struct {
-	follow *wire.Follow
-	take   func(*wire.Assignment) error
-	life   context.Context
-	end    context.CancelCauseFunc
+	follow  *wire.Follow
+	waiting chan *wire.Answer
+	bytes   atomic.Int64 // of those
+	end     context.CancelCauseFunc
 
 	isAsked bool
 	number  uint64 // of that request, on the stream
 }
 
 // Follow hands take each assignment that a member sends, until ctx ends or anything fails, and returns why. A member has one follower at a time.
-// The goroutine that reads the member's stream calls take, which saves waking another for each copy of the same news. One call may outlast Follow.
+// The member's other answers do not wait for take, which may have to ask the members whether the ledger has forked.
 func (b *Broadcaster) Follow(ctx context.Context, m *site.Member, seen link.Seen, take func(*wire.Assignment) error) error {
 	var r *route
 	if !b.latest.Await(ctx, func(present *roster) bool { // the caller may have learnt of a handover first
@@ -35,9 +44,23 @@ func (b *Broadcaster) Follow(ctx context.Context, m *site.Member, seen link.Seen
 	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	r.setFeed(&feed{follow: &wire.Follow{Seen: &wire.Seen{Height: seen.Height, History: seen.History}}, take: take, life: ctx, end: end})
+	f := &feed{follow: &wire.Follow{Seen: &wire.Seen{Height: seen.Height, History: seen.History}}, waiting: make(chan *wire.Answer, mostWaiting), end: end}
+	r.setFeed(f)
 	defer r.setFeed(nil)
-	<-ctx.Done()
+	for ctx.Err() == nil {
+		select {
+		case answer := <-f.waiting:
+			if answer.Assignment == nil {
+				return errors.Join(errFeedEnded, link.ErrorOf(answer.Failure))
+			}
+			size := proto.Size(answer)
+			if err := take(answer.Assignment); err != nil {
+				return err
+			}
+			f.bytes.Add(-int64(size))
+		case <-ctx.Done():
+		}
+	}
 	return context.Cause(ctx)
 }
 
@@ -71,17 +94,11 @@ func (r *route) takeFollow() *wire.Request {
 	return &wire.Request{Is: &wire.Request_Follow{Follow: follow}}
 }
 
-// hear takes an answer to the feed's request. No route's lock may be held.
+// hear takes an answer to the feed's request. It never waits.
 func (f *feed) hear(answer *wire.Answer) {
-	var err error
-	switch {
-	case f.life.Err() != nil:
-	case answer.Assignment != nil:
-		err = f.take(answer.Assignment)
-	default:
-		err = errors.Join(errFeedEnded, link.ErrorOf(answer.Failure))
+	if len(f.waiting) == mostWaiting || f.bytes.Add(int64(proto.Size(answer))) > mostWaitingBytes {
+		f.end(errBehind)
+		return
 	}
-	if err != nil {
-		f.end(err)
-	}
+	f.waiting <- answer // nobody else sends
 }

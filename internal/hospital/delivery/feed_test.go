@@ -72,3 +72,32 @@ func TestAFeedNeedsNoCreditAndEndsWithoutItsStream(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerThatWaitsHoldsUpNoAnswerAndKeepsLittle(t *testing.T) {
+	for _, c := range []struct{ assignments, bytes int }{{mostWaiting + 2, 0}, {2, link.MaxRequest * 2 / 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := broadcasterTo(t, func(ctx context.Context, request *wire.Request) error {
+				if request.GetFollow() != nil {
+					return hang(ctx, request)
+				}
+				return nil
+			})
+			resume, ended := make(chan struct{}), make(chan error)
+			go func() {
+				ended <- b.Follow(t.Context(), b.present().members[0], link.Seen{}, func(*wire.Assignment) error {
+					<-resume
+					return nil
+				})
+			}()
+			for range c.assignments {
+				synctest.Wait()
+				b.present().routes[0].stream.(*pipe).answer(&wire.Answer{Assignment: &wire.Assignment{StateProof: &wire.StateProof{Proof: make([]byte, c.bytes)}}})
+			}
+			err := b.Ask(t.Context(), 1, new(wire.Request), Consent{}, func(int, *wire.Answer) (bool, error) { return true, nil })
+			close(resume)
+			if why := <-ended; err != nil || !errors.Is(why, errBehind) {
+				t.Errorf("the request ended with %v, and the feed with %v", err, why)
+			}
+		})
+	}
+}

@@ -246,3 +246,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [upgrading-without-old-rules](2027-01-10-upgrading-without-old-rules.md) | how members that were killed at different heights agree on a base, and how long scoring pauses |
 | [the-upgrade-checked](2027-01-10-the-upgrade-checked.md) | what an independent test of upgrades from each released version ran, found and did not try |
 | [a-sealed-final](2027-01-10-a-sealed-final.md) | why the test sets serve a final with no board, how every finalist gets a rank, which model counts, and where a final's time goes |
+| [the-rush-again](2027-01-10-the-rush-again.md) | where the wait goes on many machines, after streams, earlier coins and cheaper proofs |

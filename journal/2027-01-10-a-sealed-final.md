@@ -40,6 +40,7 @@ and a choice that had timed out could count after a new entry. Now entries and c
 
 ## Time
 `make time-final` has 100 finalists with the rush's mix of models, 20,000 patients of 32 features, 7 hospitals and 12 members. On three cores with IFMA, at d5e3d6fb, it took 165 and 155 s from the close to the last checked receipt, and the cores were full throughout.
+At 5493e656 it took 166 s, and with 100 forests of 100 trees 245 s and 723 CPU-s.
 
 | | CPU, in the worse run | where it goes |
 | --- | --- | --- |
@@ -47,4 +48,18 @@ and a choice that had timed out could count after a new entry. Now entries and c
 | 12 members | 241 s | A third is the proofs' multiplications, and 6% the decryptions. Nothing else is over a tenth. |
 | the client | 9 s | The 55 MB of receipts took 1.4 s on the clock. The rest was asking for progress, and the meter. |
 
-A sample would save nothing, since the default one is 14,000 records and a stride is a whole number.
+So the 19 parties need 8 to 12 cores among them to finish in a minute, where each would really have a machine of its own. We found no gap that belongs to the final:
+
+| idea | what came of it |
+| --- | --- |
+| A fixed cost for each small report | There is none to speak of: the proof costs as much for each record on 2,900 as on 50,000. |
+| Prove a sample | The default one is 14,000 records, so its stride would be 1. A centred round needs every record too. |
+| Let members gather more proofs for the multiplication that they share, which is 22% of their time | Not tried. Three cores bring 4 reports a second, so each comes alone. At a real pace they should gather by themselves. |
+| Ask for progress with unconfirmed reads | Kept, since every team may ask at once. With one client it gained nothing that we could measure. |
+
+What users will wait for most is an absent hospital: `final_patience`, and then a second pass with wider noise.
+
+## What the centred round will meet
+Finalists' shares come from `form.SizeSealedNoise` alone, and their order from `metrics.FinalistMerit`. `final wait` ends once the finalists' own tallies are published, and will have to wait for the second round.
+A hospital may name other withdrawn patients for each finalist. With the template's ten on 7,000 records that can move a Brier score by 0.0015, about as far as good models differ, and no coin picks the direction.
+`tied` covers that among 60 teams. With the centred round's narrower noise it would not.

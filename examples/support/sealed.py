@@ -41,13 +41,13 @@ def write_files(folder: Path, deal: data.Deal, closes: datetime) -> pd.DataFrame
 
 def enter(teams: list[tallyboard.Client], models: list[dict[str, Any]]) -> None:
     """Teams practise on the public sample, and submit. Each is told which of its models counts, and when."""
-    saved = {}
+    saved: dict[str, Any] = {}
     for team, own in zip(teams, models, strict=True):
         for title, model in own.items():
             print(f"{title}: a Brier score of {team.check(model, CHALLENGE).metrics['brier']:.3f} on the sample")
-            saved[title] = team.submit(model, CHALLENGE, title=title, wait=False)
-            print(f"  saved as submission {saved[title].number}; {saved[title].part_in_final}")
-            assert saved[title].stage == "entered" and saved[title].counts == saved[title].number
+            saved[title] = team.submit(model, CHALLENGE, title=title, progress=print)
+            assert isinstance(saved[title], tallyboard.Submission)  # and no score, for which it would have to wait
+            assert saved[title].counts == saved[title].number
     teams[2].choose(saved["random forest"])  # or its latest would count
     assert teams[0].leaderboard(CHALLENGE).empty
 

@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -218,4 +220,51 @@ func TestSealedFinalsOnTheSameRecordsShareOneHistory(t *testing.T) {
 		t.Errorf("the later final waits: %s", whyItWaits(c, finalist))
 	}
 	wantCleanAudit(t, c)
+}
+
+// Hospitals come late, approve teams, are revoked, and report in any order and with any gaps. Then all that remain do their work.
+func TestASealedFinalEndsWithinItsBudgetOnAnySchedule(t *testing.T) {
+	teams := []string{"ada", "bob", "eve", "sam"}
+	for seed := range uint64(5) {
+		c, random := lt.New(4), rand.New(rand.NewPCG(seed, 0))
+		spec, seats := sealedSpec(c, "sepsis", 0), uint32(7+random.IntN(6))
+		c.Launch(spec, equalSets(int(seats)-1, 100), teams...)
+		c.Accept(c.Entry("h1", &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{Panel: "sepsis/test", Revision: 1, Policy: &wire.Policy{RequiresApproval: true, Teams: teams}}}}))
+		for i := range 8 {
+			number := c.Save(teams[random.IntN(len(teams))], "sepsis", fmt.Sprint(i))
+			if i > 0 && random.IntN(8) == 0 {
+				c.Pass(lt.SetAsideMotion(c.Tally(number).Id, wire.Grounds_GROUNDS_REQUESTED))
+			}
+		}
+		c.Pass(c.HospitalMotion(lt.HospitalName(seats - 1)))
+		c.Accept(c.Enrol(lt.HospitalName(seats-1), "sepsis", 100, 0))
+		finalists, revokedAt := closeOf(c, spec), random.IntN(12)
+		report := func(inTwo int) { // a vouch that mostly repeats earlier ones would be refused
+			for _, number := range finalists {
+				progress := lt.Must(c.View().Progress(number))
+				countReports(c, slices.DeleteFunc(firstSeats(seats), func(seat uint32) bool { return random.IntN(2) >= inTwo || ledger.Counted(progress, seat) != nil }), number)
+			}
+		}
+		for step := range 8 {
+			report(1)
+			if step == revokedAt {
+				c.Accept(renouncing(c, "h0"))
+			}
+			runFor(c, random.Int64N(50_000), "h2", "h3")
+		}
+		for range 3 {
+			report(2)
+			runFor(c, 1_000)
+		}
+		cohort := lt.Must(c.View().Final("sepsis")).Cohort
+		for _, number := range finalists {
+			if f := c.Tally(number); f.Dropped == nil && (f.Seal == nil || !slices.Equal(f.Seal.Cohort, cohort)) {
+				t.Errorf("seed %d: finalist %d has the seal %v, and the final the cohort %v: %s", seed, number, f.Seal, cohort, whyItWaits(c, number))
+			}
+		}
+		if account := lt.Must(c.View().Account("sepsis/test")); account.Spent > spec.Noise.Budget || account.Reserved != 0 {
+			t.Errorf("seed %d: the account is %v", seed, account)
+		}
+		wantCleanAudit(t, c)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
@@ -22,8 +23,14 @@ const scoresOfOneTeam = 600
 
 // noisyScore adds every hospital's honest noise to true counts, as the ledger sizes it.
 func noisyScore(t *testing.T, s *study, team string, bins *wire.Bins, counts []uint64) *score.Score {
-	width := form.SizeNoise(s.spec, hospitals).Width
-	row := &wire.Row{Figures: 2, Team: team, NoiseWidth: uint32(width), Bins: bins, Counts: slices.Clone(counts)}
+	return withNoise(t, s, form.SizeNoise(s.spec, hospitals).Width, &wire.Row{Figures: 2, Team: team, Bins: bins}, counts)
+}
+
+func withNoise(t *testing.T, s *study, width privacy.Width, row *wire.Row, counts []uint64) *score.Score {
+	row.NoiseWidth = width.Stated()
+	for _, count := range counts {
+		row.Counts = append(row.Counts, count*width.Unit())
+	}
 	for seat := range uint32(hospitals) {
 		var seed [32]byte
 		for i := range seed {

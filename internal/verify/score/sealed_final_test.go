@@ -17,26 +17,8 @@ import (
 
 // finalist adds every hospital's noise to true counts, as a sealed final of so many teams sizes it.
 func finalist(t *testing.T, s *study, team string, teams int, bins *wire.Bins, counts []uint64) *score.Score {
-	width := form.SizeFinalNoise(s.spec, hospitals, teams).Width
-	row := &wire.Row{Figures: version.Figures.Newest(), Entered: 1, Team: team, NoiseWidth: uint32(width), Bins: bins}
-	for _, count := range counts {
-		row.Counts = append(row.Counts, count*width.Unit())
-	}
-	for seat := range uint32(hospitals) {
-		var seed [32]byte
-		for i := range seed {
-			seed[i] = byte(s.random.Uint32())
-		}
-		for i, noise := range width.Draw(seed, len(counts)) {
-			row.Counts[i] += noise
-		}
-		row.Cohort = append(row.Cohort, seat)
-	}
-	drawn, err := score.Of(s.spec, s.panel, row)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return drawn
+	row := &wire.Row{Figures: version.Figures.Newest(), Entered: 1, Team: team, Bins: bins}
+	return withNoise(t, s, form.SizeFinalNoise(s.spec, hospitals, teams).Width, row, counts)
 }
 
 // On the small sets noise hides most figures, and on the smallest it can leave a class with fewer than no records.

@@ -75,10 +75,10 @@ func (v *Point) VarTimeMultiScalarMult(factors []Scalar, points []Point) *Point 
 	return v.VarTimeSum(&Terms{factors, pointers(points)})
 }
 
-// roomFor returns n entries of any value, in the memory of v if that is enough. Memory that must grow at least doubles, and so seldom does.
+// roomFor returns n entries of any value, in the memory of v if that is enough. Memory that must grow does so by at least a quarter, and so seldom does.
 func roomFor[T any](v []T, n int) []T {
 	if n > cap(v) {
-		return make([]T, n, max(n, 2*cap(v)))
+		return make([]T, n, max(n, cap(v)+cap(v)/4))
 	}
 	return v[:n]
 }

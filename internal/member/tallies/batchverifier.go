@@ -3,6 +3,7 @@ package tallies
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,9 +23,6 @@ const (
 	fullBatch, maxBatch = 16, 32
 	// A batch of fewer than smallBatch takes in those of other tallies that are due.
 	smallBatch = 8
-	// While a member lacks processor time, no core is idle for a batch's sake, and a report's wait is that for the work before it.
-	// So starvedBatch then stands for all three. It takes a tenth off the multiplications, and shares a remainder among more.
-	starvedBatch = 48
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
 )
@@ -36,9 +34,10 @@ type batchVerifier struct {
 	verify func(batch []*check) // gives each its verdict
 	wake   chan struct{}        // nudged while a gathering is due
 
-	mu      sync.Mutex
-	byTally map[uint64]*gathering
-	due     []*gathering // the oldest tally first, except that one which has had a full batch goes last
+	mu       sync.Mutex
+	underWay int // batches
+	byTally  map[uint64]*gathering
+	due      []*gathering // the oldest tally first, except that one which has had a full batch goes last
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
@@ -102,19 +101,21 @@ func (c *batchVerifier) withdraw(g *gathering, job *check) bool {
 	return len(g.checks) < waiting
 }
 
-// sizes returns smallBatch, fullBatch and maxBatch, or what stands for them.
-func (c *batchVerifier) sizes() (small, full, most int) {
+// limits returns smallBatch, fullBatch, and how many batches may be under way. While a member is starved, no core is idle for
+// a batch's sake, and each thread gets little of one. So it then takes batches of maxBatch, which cost less for each report,
+// and half as many at once, so that they take no more memory.
+func (c *batchVerifier) limits() (small, full, atOnce int) {
 	if c.load.isStarved() {
-		return starvedBatch, starvedBatch, starvedBatch
+		return maxBatch, maxBatch, (c.cores + 1) / 2
 	}
-	return smallBatch, fullBatch, maxBatch
+	return smallBatch, fullBatch, math.MaxInt
 }
 
 // join adds a check to its tally's gathering, which falls due when the least patient of its checks does.
 func (c *batchVerifier) join(job *check) *gathering {
 	slack, _ := c.load.slack()
 	linger := max(job.linger, slack/4)
-	_, full, _ := c.sizes()
+	_, full, _ := c.limits()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g := c.byTally[job.tally]
@@ -158,12 +159,15 @@ func (c *batchVerifier) fallDue(g *gathering) {
 
 // take returns the next batch, which is empty if nothing is due.
 func (c *batchVerifier) take() (batch []*check) {
-	small, _, most := c.sizes()
+	small, _, atOnce := c.limits()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.underWay >= atOnce {
+		return nil // the end of one of those wakes a worker
+	}
 	for len(c.due) > 0 && len(batch) < small {
 		g := c.due[0]
-		n := min(len(g.checks), most-len(batch))
+		n := min(len(g.checks), maxBatch-len(batch))
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
 		if len(g.checks) > 0 {
@@ -175,7 +179,18 @@ func (c *batchVerifier) take() (batch []*check) {
 	if len(c.due) > 0 {
 		wait.Nudge(c.wake)
 	}
+	c.underWay += min(len(batch), 1)
 	return batch
+}
+
+// finished follows each batch that was taken, unless that was empty.
+func (c *batchVerifier) finished() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.underWay--
+	if len(c.due) > 0 {
+		wait.Nudge(c.wake)
+	}
 }
 
 func (c *batchVerifier) run(ctx context.Context) {
@@ -193,6 +208,7 @@ func (c *batchVerifier) run(ctx context.Context) {
 					began, used := time.Now(), cputime.Thread()
 					c.verify(batch)
 					c.load.checked(cputime.Thread()-used, time.Since(began))
+					c.finished()
 				}
 			}
 		})

@@ -58,21 +58,26 @@ func TestChecksGatherByTally(t *testing.T) {
 	})
 }
 
-func TestAStarvedMemberTakesLargerBatches(t *testing.T) {
+func TestAStarvedMemberTakesFewerAndLargerBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newBatchVerifier(&load{lack: greatestLack, lackAt: time.Now()}, 1, nil)
-		for range maxBatch {
+		c := newBatchVerifier(&load{lack: greatestLack, lackAt: time.Now()}, 2, nil)
+		for range fullBatch {
 			c.join(&check{tally: 1, linger: time.Hour})
 		}
 		if batch := c.take(); len(batch) > 0 {
 			t.Fatalf("%d checks did not wait for more", len(batch))
 		}
 		c.join(&check{tally: 1})
-		for range starvedBatch {
+		for range maxBatch {
 			c.join(&check{tally: 2})
 		}
-		if first, second := len(c.take()), len(c.take()); first != starvedBatch || second != maxBatch+1 {
-			t.Errorf("its batches have %d and %d checks", first, second)
+		if first, second := len(c.take()), len(c.take()); first != maxBatch || second != 0 {
+			t.Fatalf("its batches at once have %d and %d checks", first, second)
+		}
+		<-c.wake
+		c.finished()
+		if woken, next := len(c.wake), len(c.take()); woken == 0 || next != fullBatch+1 {
+			t.Errorf("the end of a batch wakes %d workers, for %d checks", woken, next)
 		}
 	})
 }

@@ -122,6 +122,21 @@ func (s *Set) Copy() (*Copy, error) {
 	return c, nil
 }
 
+// leaveHeap has what only provers read lie in the copy that they share, and so in memory once. It ends the set's loading.
+func (s *Set) leaveHeap() error {
+	if s.Integers == nil {
+		return nil
+	}
+	copied, err := s.Copy()
+	if err == nil {
+		s.mapped, err = copied.OpenToProve()
+	}
+	if err == nil {
+		s.Integers = s.mapped.Integers
+	}
+	return err
+}
+
 // Add gives the copy its next file, through a descriptor of its own that can only read.
 func (c *Copy) Add(file *os.File) error {
 	readOnly, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))

@@ -23,7 +23,7 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 		arrived := lt.Must(lt.Must(s.Copy()).Open())
 		t.Cleanup(arrived.Read())
 		return arrived
-	}, "Features", "featureCommitments", "featuresHash", "Commitment", "Subgroups", "classCounts", "secrets", "statement", "idColumn", "rival", "looseIDs", "compared", "copied", "checksums",
+	}, "Features", "featureCommitments", "featuresHash", "Commitment", "Subgroups", "classCounts", "secrets", "statement", "idColumn", "rival", "looseIDs", "compared", "copied", "checksums", "mapped",
 		"Records.Schema.Scratch", "Records.Labels", "Records.Strata", "Records.IDs", "Records.RivalIDs", "Records.IDHashes", "Records.Source")
 
 	crossingtest.Check(t, func(sent *inferenceprover.Parts) *inferenceprover.Parts {

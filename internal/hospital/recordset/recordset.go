@@ -53,6 +53,7 @@ type Set struct {
 	looseIDs  records.LooseIDs // which may be from a column that was passed over at its enrolment
 	compared  *sync.Map        // the outcome of each comparison with another set
 	copied    *lazyCopy
+	mapped    *Set       // that copy, in which Integers then lie
 	checksums *checksums // nil if no report is computed from it
 }
 
@@ -194,7 +195,7 @@ func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err e
 	if l.enrolling {
 		return s, nil
 	}
-	if err := s.takeChecksums(); err != nil {
+	if err := errors.Join(s.takeChecksums(), s.leaveHeap()); err != nil {
 		return nil, err
 	}
 	return s, nil

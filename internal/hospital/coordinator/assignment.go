@@ -151,6 +151,7 @@ func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 	if a.set.MostWithdrawn() == 0 {
 		consent.IsCurrent = nil
 	}
+	consent.Leaving = report.Leaving
 	err := a.send(ctx, report, consent)
 	switch {
 	case errors.Is(err, delivery.ErrRecalled):

@@ -246,9 +246,11 @@ type delivery struct {
 func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool, consent Consent) error {
 	var followed *departure
 	if consent.IsCurrent != nil {
-		followed = b.newDeparture(ctx, tally, consent.IsCurrent)
+		followed = b.newDeparture(ctx, tally, consent)
 		defer followed.cancel(nil)
 		ctx = followed.needed
+	} else if consent.Leaving != nil {
+		consent.Leaving()
 	}
 	acknowledged := sync.OnceFunc(steps.Time("deliver"))
 	for {

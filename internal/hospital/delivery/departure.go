@@ -35,6 +35,7 @@ type departure struct {
 
 	mu      sync.Mutex
 	state   departureState
+	leaving func()   // see [Consent]; nil once it has been called
 	holders []*route // whose members have acknowledged it
 }
 
@@ -48,8 +49,8 @@ const (
 )
 
 // newDeparture lists the report before it asks whether that is allowed, so either it or [Broadcaster.RecallReports] finds any withdrawal.
-func (b *Broadcaster) newDeparture(ctx context.Context, tally uint64, allowed func() bool) *departure {
-	d := &departure{broadcaster: b, tally: tally, allowed: allowed, over: make(chan struct{})}
+func (b *Broadcaster) newDeparture(ctx context.Context, tally uint64, consent Consent) *departure {
+	d := &departure{broadcaster: b, tally: tally, allowed: consent.IsCurrent, leaving: consent.Leaving, over: make(chan struct{})}
 	d.needed, d.cancel = context.WithCancelCause(ctx)
 	b.departures.Store(d, nil)
 	d.recall()
@@ -91,7 +92,10 @@ func (d *departure) begin() bool {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.state = max(d.state, leaving)
+	if d.state == unsent && d.leaving != nil {
+		d.leaving()
+	}
+	d.state, d.leaving = max(d.state, leaving), nil
 	return d.state != stopped
 }
 

@@ -109,6 +109,7 @@ func TestAWithdrawalStopsEveryReportOfWhichNothingWasSent(t *testing.T) {
 		var (
 			withdrawn atomic.Bool
 			copies    [40]atomic.Int64
+			leavings  [40]atomic.Int64
 			errs      [40]error
 			senders   sync.WaitGroup
 		)
@@ -122,7 +123,9 @@ func TestAWithdrawalStopsEveryReportOfWhichNothingWasSent(t *testing.T) {
 		b := broadcasterTo(t, member, member, member, member)
 		for i := range errs {
 			senders.Go(func() {
-				errs[i] = b.Deliver(t.Context(), uint64(i), slices.Repeat([]byte{byte(i)}, 50_000), notOwed, until(&withdrawn))
+				consent := until(&withdrawn)
+				consent.Leaving = func() { leavings[i].Add(1) }
+				errs[i] = b.Deliver(t.Context(), uint64(i), slices.Repeat([]byte{byte(i)}, 50_000), notOwed, consent)
 			})
 			synctest.Wait() // or each member could be sent other ones first, and all would have begun
 		}
@@ -143,6 +146,9 @@ func TestAWithdrawalStopsEveryReportOfWhichNothingWasSent(t *testing.T) {
 		for i, err := range errs {
 			if got := copies[i].Load(); (hadBegun[i] && (got != 4 || err != nil)) || (!hadBegun[i] && (got != 0 || !errors.Is(err, ErrRecalled))) {
 				t.Errorf("report %d had begun to leave: %t. It reached %d members, and gives %v", i, hadBegun[i], got, err)
+			}
+			if told := leavings[i].Load(); told > 1 || (told == 1) != hadBegun[i] {
+				t.Errorf("report %d had begun to leave: %t. Its sender was told so %d times", i, hadBegun[i], told)
 			}
 		}
 	})

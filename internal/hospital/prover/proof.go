@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -89,7 +90,12 @@ func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *form.Form,
 		return nil, err
 	}
 	defer f.Close()
-	_, results, err := f.Commit(ctx, form, s.Cores, time.Minute, 0)
+	request := &ww.Commit{Form: ww.FormOf(form), Cores: uint32(s.Cores), WithResults: true}
+	_, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, s.Cores, time.Minute)
+	if err != nil {
+		return nil, err
+	}
+	results, _, err := recordset.ParseResults(encoded)
 	return results, err
 }
 
@@ -144,14 +150,10 @@ func (f *Proof) Work(ctx context.Context, form *form.Form) (work modelprover.Wor
 }
 
 // Commit is [proving.TestSet.Commit]. Only a test's lying hospital has a falsifyEvery other than 0.
-func (f *Proof) Commit(ctx context.Context, form *form.Form, cores int, estimate time.Duration, falsifyEvery int) (digest []byte, _ *recordset.Results, _ error) {
+func (f *Proof) Commit(ctx context.Context, form *form.Form, cores int, estimate time.Duration, falsifyEvery int) (digest []byte, _ error) {
 	request := &ww.Commit{Form: ww.FormOf(form), Cores: uint32(cores), FalsifyEvery: uint32(falsifyEvery)}
-	answer, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, cores, estimate+toAdmitSmall)
-	if err != nil {
-		return nil, nil, err
-	}
-	results, _, err := recordset.ParseResults(encoded)
-	return answer.GetDigest(), results, err
+	answer, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, cores, estimate+toAdmitSmall)
+	return answer.GetDigest(), err
 }
 
 // Begin takes the arguments of [proving.Results.Prove]. The form may be newer than the commitment's.
@@ -162,10 +164,14 @@ func (f *Proof) Begin(ctx context.Context, form *form.Form, sample coin.Value, s
 	return err
 }
 
-// Stage runs the next stage. The last returns the proof.
-func (f *Proof) Stage(ctx context.Context, cores int, estimate time.Duration) ([]byte, error) {
-	_, proof, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Stage{Stage: uint32(cores)}}, nil, cores, estimate)
-	return proof, err
+// Stage runs the next stage. The last returns the results and their proof.
+func (f *Proof) Stage(ctx context.Context, cores int, estimate time.Duration) (_ *recordset.Results, proof []byte, _ error) {
+	_, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Stage{Stage: uint32(cores)}}, nil, cores, estimate)
+	if err != nil || len(encoded) == 0 {
+		return nil, nil, err
+	}
+	results, proof, err := recordset.ParseResults(encoded)
+	return results, slices.Clone(proof), err // since it outlasts the results
 }
 
 // Pause takes the proof off the cores until Resume. It keeps its memory and its work.

@@ -66,13 +66,14 @@ func TestAProverThatDiesOrHangsIsReplacedByOneThatCommitsAlike(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGKILL} {
 		p := lt.Must(shared.Get())
 		f := lt.Must(s.admit(t, p, true))
-		digest, got, err := f.Commit(t.Context(), &s.form, 2, time.Second, 0)
+		got := lt.Must(shared.Count(t.Context(), s.set, &s.form, s.entry.File))
+		digest, err := f.Commit(t.Context(), &s.form, 2, time.Second, 0)
 		if err != nil || !bytes.Equal(digest, want.Digest()) || !slices.Equal(got.Counts, want.Counts) || !slices.Equal(got.Outcomes, want.Outcomes) {
 			t.Fatalf("it counts %v, and not %v, or has another digest: %v", got, want.Counts, err)
 		}
 		lt.Must(0, syscall.Kill(p.watch.pid, signal))
 		for err == nil { // a signal takes a moment
-			_, _, err = f.Commit(t.Context(), &s.form, 2, time.Second, 0)
+			_, err = f.Commit(t.Context(), &s.form, 2, time.Second, 0)
 		}
 		if !errors.Is(err, ErrLost) {
 			t.Fatalf("after %v, it gave %v", signal, err)

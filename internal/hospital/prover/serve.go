@@ -185,13 +185,19 @@ func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, fo
 		if err := c.commit(ctx, is.Commit); err != nil {
 			return nil, nil, err
 		}
-		results := recordset.Results{Counts: c.results.Counts, Outcomes: c.results.Outcomes}
-		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, results.Parts(), nil
+		if is.Commit.WithResults {
+			follows = c.resultsParts()
+		}
+		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, follows, nil
 	case *ww.Message_Prove:
 		proof, err := c.prove(ctx, is.Prove)
-		return ww.Done(), [][]byte{proof}, err
+		return ww.Done(), append(c.resultsParts(), proof), err
 	}
 	return nil, nil, errors.New("a prover has no such request")
+}
+
+func (c *conversation) resultsParts() [][]byte {
+	return (&recordset.Results{Counts: c.results.Counts, Outcomes: c.results.Outcomes}).Parts()
 }
 
 // hold keeps a set for as long as the conversation lasts.

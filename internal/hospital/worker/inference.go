@@ -98,7 +98,7 @@ func (t *task) proveFor(ctx context.Context, f *form.Form) (_ *Draft, err error)
 	)
 	cores, commit := proofCores{task: t, pauser: t.proof}, step{"commit_results", work.Commit, work.Evaluation, true}
 	err = cores.run(ctx, commit, func(ctx context.Context, cores int) (err error) {
-		digest, draft.Results, err = t.proof.Commit(ctx, f, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
+		digest, err = t.proof.Commit(ctx, f, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
 		return err
 	})
 	cores.release()
@@ -132,18 +132,18 @@ func (t *task) proveFor(ctx context.Context, f *form.Form) (_ *Draft, err error)
 	if err := t.proof.Begin(ctx, f, sample, seedApart); err != nil {
 		return nil, err
 	}
-	draft.Inference, err = t.runStages(ctx, work)
+	err = t.runStages(ctx, work, &draft)
 	t.hasProved = err == nil
 	return &draft, err
 }
 
-// runStages returns the proof.
-func (t *task) runStages(ctx context.Context, work modelprover.Work) (proof []byte, _ error) {
+// runStages gives a draft its results and their proof.
+func (t *task) runStages(ctx context.Context, work modelprover.Work, draft *Draft) error {
 	if t.tier == schedule.Ordinary {
 		open := t.worker.scheduler.QueueToOpenProof(t.turn)
 		defer open.Release()
 		if _, err := open.Wait(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	cores := proofCores{task: t, pauser: t.proof}
@@ -151,14 +151,14 @@ func (t *task) runStages(ctx context.Context, work modelprover.Work) (proof []by
 	for stage := range inferenceprover.Stages {
 		s := step{stageNames[stage], work.Stages[stage], 0, stage != inferenceprover.Opening}
 		err := cores.run(ctx, s, func(ctx context.Context, cores int) (err error) {
-			proof, err = t.proof.Stage(ctx, cores, t.worker.proverSpeed.slotFor(s, 1))
+			draft.Results, draft.Inference, err = t.proof.Stage(ctx, cores, t.worker.proverSpeed.slotFor(s, 1))
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return proof, nil
+	return nil
 }
 
 var stageNames = [inferenceprover.Stages]string{"prove_inference", "fold_proof", "open_proof"}

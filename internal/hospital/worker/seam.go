@@ -70,6 +70,8 @@ type Report struct {
 	Coin      *wire.Coin // that picked its sample, if it has one
 	Note      []byte     // a sealed [recordset.Note]; nil for a round of training
 	Withdrawn []int      // the places of the records that it leaves out
+	// Leaving, unless it is nil, may be called once [KeyHolder.Deliver] can no longer give [ErrWithdrawal].
+	Leaving func()
 }
 
 // A Stage is how far a task has come.

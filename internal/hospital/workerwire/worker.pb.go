@@ -1003,7 +1003,9 @@ type Commit struct {
 	Form  *Form                  `protobuf:"bytes,1,opt,name=form,proto3" json:"form,omitempty"`
 	Cores uint32                 `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
 	// Only a test's lying hospital sets this: see proving.Results.Falsified.
-	FalsifyEvery  uint32 `protobuf:"varint,3,opt,name=falsify_every,json=falsifyEvery,proto3" json:"falsify_every,omitempty"`
+	FalsifyEvery uint32 `protobuf:"varint,3,opt,name=falsify_every,json=falsifyEvery,proto3" json:"falsify_every,omitempty"`
+	// The results are to follow the digest. Otherwise they come only with the proof, so a node holds none while it waits for a coin.
+	WithResults   bool `protobuf:"varint,10,opt,name=with_results,json=withResults,proto3" json:"with_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,13 @@ func (x *Commit) GetFalsifyEvery() uint32 {
 		return x.FalsifyEvery
 	}
 	return 0
+}
+
+func (x *Commit) GetWithResults() bool {
+	if x != nil {
+		return x.WithResults
+	}
+	return false
 }
 
 type Prove struct {
@@ -1590,11 +1599,13 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12*\n" +
 	"\x05tally\x18\x03 \x01(\v2\x14.tallyboard.v1.TallyR\x05tally\x12\x1d\n" +
 	"\n" +
-	"only_small\x18\x04 \x01(\bR\tonlySmall\"p\n" +
+	"only_small\x18\x04 \x01(\bR\tonlySmall\"\x93\x01\n" +
 	"\x06Commit\x12+\n" +
 	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12#\n" +
-	"\rfalsify_every\x18\x03 \x01(\rR\ffalsifyEvery\"\\\n" +
+	"\rfalsify_every\x18\x03 \x01(\rR\ffalsifyEvery\x12!\n" +
+	"\fwith_results\x18\n" +
+	" \x01(\bR\vwithResults\"\\\n" +
 	"\x05Prove\x12+\n" +
 	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x12\n" +
 	"\x04coin\x18\x02 \x01(\fR\x04coin\x12\x12\n" +

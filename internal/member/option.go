@@ -13,6 +13,7 @@ type Option struct {
 	interceptors []connect.Interceptor
 	now          func() time.Time
 	tamper       consensus.Tamper
+	ordered      func(entries [][]byte)
 }
 
 // WithInterceptors passes the calls and streams that a member serves, and those that it makes to its peers, through interceptors.
@@ -26,27 +27,23 @@ func WithClock(now func() time.Time) Option { return Option{now: now} }
 // WithTampering passes each consensus message that a member sends through tamper.
 func WithTampering(tamper consensus.Tamper) Option { return Option{tamper: tamper} }
 
-func tampering(options []Option) consensus.Tamper {
-	for _, option := range options {
-		if option.tamper != nil {
-			return option.tamper
-		}
-	}
-	return nil
-}
+// WithOrdered tells ordered of each block's entries, most of which no peer has sent this member. It must not wait.
+func WithOrdered(ordered func(entries [][]byte)) Option { return Option{ordered: ordered} }
 
-func ownClock(options []Option) func() time.Time {
+// joined returns one option that has them all.
+func joined(options []Option) Option {
+	all := Option{now: time.Now, ordered: func([][]byte) {}}
 	for _, option := range options {
+		all.interceptors = append(all.interceptors, option.interceptors...)
 		if option.now != nil {
-			return option.now
+			all.now = option.now
 		}
-	}
-	return time.Now
-}
-
-func joined(options []Option) (all []connect.Interceptor) {
-	for _, option := range options {
-		all = append(all, option.interceptors...)
+		if option.tamper != nil {
+			all.tamper = option.tamper
+		}
+		if option.ordered != nil {
+			all.ordered = option.ordered
+		}
 	}
 	return all
 }

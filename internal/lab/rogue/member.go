@@ -203,6 +203,17 @@ func (s *served) Send(message any) error {
 	return s.StreamingHandlerConn.Send(s.last)
 }
 
+// echoOrdered bluffs on the vouches that went only to other proposers, as soon as a block shows them.
+func (m *rogueMember) echoOrdered(entries [][]byte) {
+	if m.lie() != workload.Bluff {
+		return
+	}
+	for _, encoded := range entries {
+		entry, _, _ := identity.Parse[wire.Entry](m.trust.ID, encoded)
+		m.bluffs.echo(m.liar, entry)
+	}
+}
+
 // entryIn returns nil for any other message.
 func (m *rogueMember) entryIn(message *wire.GossipMessage) *wire.Entry {
 	if message.GetEntry() == nil {

@@ -113,7 +113,8 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	interceptors := []connect.Interceptor{newRogueMember(l)}
+	rogue := newRogueMember(l)
+	interceptors := []connect.Interceptor{rogue}
 	if t, err := openTap(l.folder); err == nil {
 		defer t.file.Close()
 		interceptors = slices.Insert(interceptors, 0, connect.Interceptor(t))
@@ -121,7 +122,7 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 		return err
 	}
 	member.FitProcess(cfg)
-	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now), member.WithTampering(newDerailer(l).change))
+	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now), member.WithTampering(newDerailer(l).change), member.WithOrdered(rogue.echoOrdered))
 }
 
 // RunHospital is [hospital.Run] on a settings file.

@@ -31,6 +31,7 @@ const (
 type batchVerifier struct {
 	load   *load
 	cores  int
+	turns  chan struct{}        // a token for each batch under way; see [batchVerifier.shareCores]
 	verify func(batch []*check) // gives each its verdict
 	wake   chan struct{}        // nudged while a gathering is due
 
@@ -69,8 +70,12 @@ type check struct {
 type falseProof struct{ error }
 
 func newBatchVerifier(load *load, cores int, verify func([]*check)) *batchVerifier {
-	return &batchVerifier{load: load, cores: cores, verify: verify, wake: make(chan struct{}, 1), byTally: map[uint64]*gathering{}}
+	return &batchVerifier{load: load, cores: cores, turns: make(chan struct{}, cores), verify: verify, wake: make(chan struct{}, 1), byTally: map[uint64]*gathering{}}
 }
+
+// shareCores has two verifiers take turns on one's cores. A thread that the kernel keeps waiting still holds one of Go's processors,
+// so on a full machine both verifiers' threads together would hold them all, and the member would stand still. Call it before either runs.
+func (c *batchVerifier) shareCores(with *batchVerifier) { c.turns = with.turns }
 
 var errMoot = errors.New("this check is no longer needed")
 
@@ -204,12 +209,14 @@ func (c *batchVerifier) run(ctx context.Context) {
 				case <-ctx.Done():
 					return
 				}
+				c.turns <- struct{}{}
 				if batch := c.take(); len(batch) > 0 {
 					began, used := time.Now(), cputime.Thread()
 					c.verify(batch)
 					c.load.checked(cputime.Thread()-used, time.Since(began))
 					c.finished()
 				}
+				<-c.turns
 			}
 		})
 	}

@@ -3,6 +3,8 @@ package tallies
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,5 +107,36 @@ func TestAMootCheckEndsOnlyIfNoCoreHasBegunIt(t *testing.T) {
 		if err := <-verdicts; err != (falseProof{}) {
 			t.Fatal("the check that had begun lost its verdict")
 		}
+	})
+}
+
+func TestVerifiersThatShareCoresTakeTurnsOnThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores = 2
+		var running atomic.Int32
+		verify := func(batch []*check) {
+			if running.Add(1) > cores {
+				t.Error("more batches are under way than there are cores")
+			}
+			time.Sleep(time.Second)
+			running.Add(-1)
+			for _, job := range batch {
+				close(job.done)
+			}
+		}
+		long, short := newBatchVerifier(new(load), cores, verify), newBatchVerifier(new(load), cores, verify)
+		short.shareCores(long)
+		go runAll(t.Context(), long.run, short.run)
+		var queue sync.WaitGroup
+		for tally := range uint64(100 * maxBatch) {
+			queue.Go(func() { long.check(t.Context(), &check{tally: tally}) })
+		}
+		time.Sleep(time.Second / 2)
+		began := time.Now()
+		short.check(t.Context(), new(check))
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("a check took %v behind the other's queue", took)
+		}
+		queue.Wait()
 	})
 }

@@ -51,6 +51,10 @@ func (j *judge) afterBlock() {
 	j.timeTogether()
 	if named := lt.Must(j.view.EpochsOf(challenge)).GetRanked(); named.GetEpoch() != j.base.GetEpoch() {
 		j.checkBase(named)
+		if *epochs {
+			j.t.Logf("day %d: epoch %d has %d hospitals, and %.1f%% of the records that are up; %d patches",
+				j.now()/day, named.Epoch, len(named.Seats), 100*j.shareOfReachable(named.Seats, j.now()), len(lt.Must(j.view.Panel(panelName)).Patches))
+		}
 		j.base = named
 		clear(j.ranked)
 		for _, g := range j.groups {

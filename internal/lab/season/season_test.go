@@ -14,6 +14,7 @@ var (
 	hospitals = flag.String("hospitals", "", "play the half-year with so many hospitals, such as 40,250")
 	seed      = flag.Uint64("seed", 1, "the half-year's")
 	days      = flag.Int64("days", 180, "shorten it, with as many submissions a day")
+	epochs    = flag.Bool("epochs", false, "log each base")
 	honest    = flag.Bool("honest", false, "leave out the liars, and the team that drains the fund")
 )
 
@@ -26,8 +27,8 @@ func playOut(t *testing.T, p plan) figures {
 		f, g.judge.base.GetEpoch(), len(panel.Cells), len(panel.Patches), len(g.judge.sums), g.judge.fewest, 100*float64(g.judge.spent)/float64(g.spec.Noise.Budget), g.blocks)
 	g.judge.checkAllSums()
 	g.judge.checkResult()
-	if f.victimRanked.at(1) > 6*hour+10*minute {
-		t.Error("one hospital kept a rival's model unranked for longer than the patience, and the time that it takes to score every team again")
+	if f.victimRanked.at(1) > 6*hour+10*minute+int64(p.teams)*3*second {
+		t.Error("one hospital kept a rival's model unranked for longer than the patience, its respite, and the time that it takes to score every team again")
 	}
 	if f.first.at(1) > g.end {
 		t.Error("a submission never got a score")

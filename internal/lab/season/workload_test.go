@@ -61,9 +61,9 @@ func worldOf(t *testing.T, draw int64) *world {
 // The targets are those of season.json on real nodes, where the work takes longer.
 func TestAWorkload(t *testing.T) {
 	var (
-		all          figures
-		fewest       = records
-		epochs, runs float64
+		all         figures
+		fewest      = records
+		bases, runs float64
 	)
 	for draw := range *draws {
 		g := newGame(t, worldOf(t, draw))
@@ -71,10 +71,10 @@ func TestAWorkload(t *testing.T) {
 		g.judge.checkAllSums()
 		f := g.judge.figures()
 		all.first, all.ranked, all.reach, all.tallies = append(all.first, f.first...), append(all.ranked, f.ranked...), all.reach+f.reach, all.tallies+f.tallies
-		fewest, epochs, runs = min(fewest, g.judge.fewest), epochs+float64(g.judge.base.GetEpoch()), runs+1
+		fewest, bases, runs = min(fewest, g.judge.fewest), bases+float64(g.judge.base.GetEpoch()), runs+1
 	}
 	t.Logf("\nfirst score: %v\nrank: %v\n%.1f%% of the reachable, at least %d hospitals, %.0f%% made again, %.1f epochs",
-		all.first, all.ranked, 100*all.reach/runs, fewest, 100*(all.tallies/runs-1), epochs/runs)
+		all.first, all.ranked, 100*all.reach/runs, fewest, 100*(all.tallies/runs-1), bases/runs)
 	if all.reach/runs < 0.9 || fewest < 20 || all.tallies/runs > 4.0/3 || all.first.at(0.99) > minute {
 		t.Error("a target is missed: 90%, 20 hospitals, a third made again, and a p99 of a minute")
 	}

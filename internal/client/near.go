@@ -17,8 +17,9 @@ import (
 // a third of a team's whole wait. So a client that submits, waits or reads often finds a member that is near, and turns to it before
 // the others. It trusts that member no more for it, and one that fails or stalls is benched like any other.
 const (
-	// racers is how many members are tried at once. If a third of twelve are near, one of those is among them 97 times in 100.
-	racers = 6
+	// racers is how many members are tried at once. If a third of twelve are near, one of those is always among them,
+	// and 98 times in 100 the runner-up is near too. A client that has to use a far member is in the slowest hundredth.
+	racers = 9
 	// nearFor is how long the winner stays first. A new race spreads the load, and passes over a member that has stopped.
 	nearFor = 20 * time.Second
 	// manyCalls within that time are worth a race.

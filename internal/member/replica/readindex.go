@@ -20,7 +20,7 @@ const (
 	patience  = 2 * time.Second
 	pingAgain = 400 * time.Millisecond
 	// pollGapEach, for each member, is how long after one poll the next may begin while that still runs. No more than mostPolls run at once.
-	pollGapEach, mostPolls = 5 * time.Millisecond, 6
+	pollGapEach, mostPolls = 3 * time.Millisecond, 8
 )
 
 // A poll asks every member for its height. It does the work of raft's read index.

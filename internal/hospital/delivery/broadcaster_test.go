@@ -66,8 +66,9 @@ type pipe struct {
 	// crossing returns how long a request takes to arrive. Unless it is set, none is said to have.
 	crossing func(*wire.Request) time.Duration
 
-	isSilent atomic.Bool // it answers no ping
-	isEmpty  atomic.Bool // its member's machine has all that was sent
+	isStarved atomic.Bool
+	isSilent  atomic.Bool // it answers no ping
+	isEmpty   atomic.Bool // its member's machine has all that was sent
 }
 
 func (p *pipe) Send(message any) error {
@@ -85,7 +86,7 @@ func (p *pipe) Send(message any) error {
 
 func (p *pipe) answer(answer *wire.Answer) {
 	select {
-	case p.answers <- &wire.Answers{Credit: testCredit, Answers: []*wire.Answer{answer}}:
+	case p.answers <- &wire.Answers{Credit: testCredit, Starved: p.isStarved.Load(), Answers: []*wire.Answer{answer}}:
 	case <-p.life.Done():
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 const (
 	// hopTime is about what fragments add to a report's way, and so how long whole copies may take instead.
-	// While members are starved of cores a report waits for longer than that anyway, and they may take starvedTime.
-	hopTime, starvedTime = 100 * time.Millisecond, time.Second
+	// Members that are starved of cores need them most, and make a line seem narrow. One report's may then take starvedTime.
+	hopTime, starvedTime = 100 * time.Millisecond, 500 * time.Millisecond
 	// firstRate, in bytes a second, is assumed of a line until it has been timed.
 	firstRate  = 512 << 10
 	trialEvery = 2 * time.Second
@@ -41,10 +41,15 @@ func (u *uplink) rateNow() float64 {
 }
 
 // room returns how many bytes the line can carry within some time, after those that it has been given.
+// It has none while those take over hopTime, so whole copies leave no standing queue for commitments to wait in.
 func (u *uplink) room(within time.Duration) int {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return int(u.rateNow() * (within - max(time.Until(u.freeAt), 0)).Seconds())
+	backlog := max(time.Until(u.freeAt), 0)
+	if backlog > hopTime {
+		return 0
+	}
+	return int(u.rateNow() * (within - backlog).Seconds())
 }
 
 // carry notes that so many bytes are about to leave, and reports whether they are to be timed.
@@ -53,7 +58,7 @@ func (u *uplink) carry(bytes int) (isTimed bool) {
 	defer u.mu.Unlock()
 	now := time.Now()
 	backlog := max(u.freeAt.Sub(now), 0) + time.Duration(float64(bytes)/u.rateNow()*float64(time.Second))
-	u.freeAt = now.Add(min(backlog, 2*starvedTime)) // trials show a longer one, and a rate that was too low must not be paid for for ever
+	u.freeAt = now.Add(min(backlog, time.Second)) // trials show a longer one, and a rate that was too low must not be paid for for ever
 	if now.Before(u.nextTrial) {
 		return false
 	}

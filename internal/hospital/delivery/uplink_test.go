@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -38,8 +39,10 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 		rate, burst, laterRate float64
 		every                  time.Duration
 		liars                  func(delay time.Duration) time.Duration // when three members say that a request has arrived
+		starved                bool
 		leastWhole, mostWhole  int
-		mostLate               int // reports that took over half a second to reach the last member
+		lateAfter              time.Duration // half a second, unless it is given
+		mostLate               int           // reports that took longer to reach the last member
 	}{
 		"wide":                     {rate: 1000 * mbit, every: 100 * ms, leastWhole: reports - 1, mostWhole: reports},
 		"wide, and three stall":    {rate: 1000 * mbit, every: 100 * ms, liars: func(time.Duration) time.Duration { return time.Hour }, leastWhole: reports - 1, mostWhole: reports},
@@ -47,6 +50,9 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 		"narrow, and three hurry":  {rate: 10 * mbit, every: time.Second, liars: func(time.Duration) time.Duration { return 0 }},
 		"narrow, with bursts":      {rate: 10 * mbit, burst: 128 << 10, every: time.Second, mostWhole: 15, mostLate: 10},
 		"too narrow for a rush":    {rate: 100 * mbit, every: 30 * ms, leastWhole: reports / 5, mostWhole: reports * 2 / 3},
+		"50 Mbit/s at the peak":    {rate: 50 * mbit, every: 85 * ms, mostWhole: reports, lateAfter: hopTime * 4 / 3},
+		"the same, and starved":    {rate: 50 * mbit, every: 85 * ms, starved: true, leastWhole: reports / 4, mostWhole: reports, lateAfter: 3 * hopTime},
+		"20 Mbit/s at the peak":    {rate: 20 * mbit, every: 85 * ms, lateAfter: hopTime},
 		"wide, and then narrow":    {rate: 1000 * mbit, laterRate: 10 * mbit, every: time.Second, leastWhole: reports/2 - 1, mostWhole: reports/2 + 4, mostLate: 4},
 		"narrow, and then widened": {rate: 10 * mbit, laterRate: 1000 * mbit, every: time.Second, leastWhole: reports/2 - 3, mostWhole: reports / 2},
 	} {
@@ -56,12 +62,13 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 			b := broadcasterTo(t, slices.Repeat([]call{func(context.Context, *wire.Request) error { return nil }}, members)...)
 			b.present().code, b.coded = fragments.CodeFor(members), fair.NewRates(1e9, 1e9)
 			for i, r := range b.present().routes {
+				r.stream.(*pipe).isStarved.Store(c.starved)
 				r.stream.(*pipe).crossing = func(request *wire.Request) time.Duration {
 					delay := line.take(proto.Size(request))
 					if i == members-1 && request.GetReport() != nil {
 						whole.Add(1)
 					}
-					if i == members-1 && request.GetCodedReport() == nil && delay > 500*ms {
+					if i == members-1 && request.GetCodedReport() == nil && delay > cmp.Or(c.lateAfter, 500*ms) {
 						late.Add(1)
 					}
 					if i < 3 && c.liars != nil {
@@ -79,6 +86,7 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 				go b.Deliver(t.Context(), tally, make([]byte, size), notOwed, Consent{})
 				time.Sleep(c.every)
 			}
+			t.Logf("%s: %d whole", name, whole.Load())
 			if n := int(whole.Load()); n < c.leastWhole || n > c.mostWhole || int(late.Load()) > c.mostLate {
 				t.Errorf("%s: %d reports went whole, and %d were late", name, n, late.Load())
 			}

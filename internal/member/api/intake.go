@@ -30,7 +30,7 @@ const (
 	goroutineBytes                = 8 << 10
 	// rushBytes is what short requests may have besides, from the member's capacity. One holds its room for over half a second,
 	// until it is checked and synced with its tally's others, so the bay alone would take about seven scores a second from 40 hospitals.
-	rushBytes = 80 << 20
+	rushBytes = 48 << 20
 	// arrivingBytes is for the requests that go straight from the network to a bay. Any other arrives on
 	// the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
 	arrivingBytes = 3 << 20

@@ -237,6 +237,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-scripts-again](2027-01-09-the-scripts-again.md) | which of the known bugs' scripts hold, and why six give no verdict |
 | [the-outside-check-again](2027-01-09-the-outside-check-again.md) | the whole outside check on version 3, the cause of each failure, and the changes to its scenarios |
 | [the-last-check](2027-01-10-the-last-check.md) | what held after the last fix of version 3, what did not, and what was not run |
+| [the-proofs-kernels](2027-01-10-the-proofs-kernels.md) | roots, whole answers and faster kernels, what each gains, and why a proof is not twice as cheap |
 | [not-yet-reproduced](2027-01-09-not-yet-reproduced.md) | faults and eased checks that are known only from reading, and leads |
 | [one-page-to-accept](2027-01-10-one-page-to-accept.md) | why every operator accepts that a model may recognise its hospital, what the fingerprint covers, and which columns are refused |
 | [one-hospital-is-no-cover](2027-01-10-one-hospital-is-no-cover.md) | the limit of 75% against a hospital that subtracts its own results, and what becomes of challenges that are running |

@@ -29,7 +29,7 @@ New time over old, with IFMA, AVX-512 and AVX2. Hospitals had one round, so diff
 | `b48127be` and `3b590e32`: doubles in AVX-512, look-ups in registers, conversions in lanes, and roots | 0.99, 0.81, 0.99 | 0.85, 0.64, 0.75 | Roots cost a hospital 2%, and add four fifths to what is sent |
 | `51ee7020`: whole answers | 0.88, 0.88, 0.89 | 0.97, 0.93, 1.02 | Reports are longer, as below |
 | `452846ad`: look-ups of seven bits | 0.95 with AVX2 | | Its tables are a seventh larger |
-| `486050f9`: one pass for each group of windows | | 0.97 with IFMA. For 28,000 terms alone, 0.85, 1.0, 0.95 | A multiplication takes up to 8 MB |
+| `486050f9`: one pass for each group of windows | | 0.97 with IFMA, together with adding adjustments in lanes. For 28,000 terms alone, 0.85, 1.0, 0.95 | A multiplication takes up to 8 MB |
 | `723559c1`: halving the factors of the opening's tables | 0.5 to 0.6 of making those, once for each width | | |
 | `4a0df53f`: weighing one or two pages by themselves | 3.2 or 1.5 ms less with AVX2 | | |
 | `50171db9`: batches of 32 while a member is starved | | With AVX2 a score took 255 ms in batches of 8, 247 in 16, 245 as 32 and 8, and 229 in one | |
@@ -50,7 +50,7 @@ With AVX2 an addition is seven products of 179 operations on four lanes. On thre
 
 - **A hospital** makes about a million additions, of which the opening's values are two fifths, and the sample's bits a quarter. To reach half of the old time by the curve alone, each would have to be five times quicker.
 - **The shape is at a flat optimum.** An entry of a strip costs a hospital 7.5 µs, and a point that it sends costs all parties 44. Narrower strips or shorter pages then gain 0% to 5%, for a quarter more bytes.
-- **A member** multiplies about 60,000 points, of which half are ciphertexts. Their factors have 253 bits, so each takes at least 24 additions, and they take 26 to 33. That bounds it at about 72 ms, or a fifth to a third of the old time.
+- **A member** multiplies about 60,000 points, of which half are ciphertexts. Their factors have 253 bits, so each takes at least 24 additions, and they take 26 to 33. That bounds it at about 72 ms, or a fifth of the old time.
   Going far below today takes fewer points or fewer checkers.
 - **Garbage** is still 14 MB for a score in the checks, from some sixty places of which none is a twentieth. It costs about 3%, so we left it.
 

@@ -659,7 +659,8 @@ def nothing_stays_apart(h):
         for team in sorted(teams.difference(revoked(h))):
             own = [s for s in scores if s["team"] == team]
             # Until the close, a team draws its first second score freely. More are held to a tenth of the fund, and leave a score for each team.
-            drawn = sum(s["challenge"] == board["challenge"] and s["team"] == team and bool(s.get("rescores")) for s in h.last_scores.values())
+            drawn = sum(bool(s.get("rescores")) + max((len(widest) * 9 // 10 - 1) / (len(s["hospitals"]) - 1) - 1, 0)  # a narrow score costs more than its share
+                        for s in h.last_scores.values() if (s["challenge"], s["team"], s["final"]) == (board["challenge"], team, False))
             if (spare < invited + 1 or drawn > spare / min(invited, 10)) and closing_time(h, board["challenge"]) > h.faults_over:
                 yield not all(set(s["hospitals"]) < widest for s in own), f"even the best score of {team} is still ranked apart"
                 continue

@@ -26,6 +26,9 @@
 //
 // budget.go pays for a score's noise, and widen.go asks for the reports again if a cohort has too little of it.
 //
+// epoch.go names the base on which a board ranks, and roll.go finds the hospitals that are gone from it. narrow.go holds a score
+// that would lack much of it. best.go says what is scored again, rescore.go does that, and standing.go explains it to a team.
+//
 // A round of a training job is a tally too. The rules start it themselves, at collecting, and take
 // its counts into the job's weights: job.go, round.go and consent.go.
 //

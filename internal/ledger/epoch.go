@@ -12,7 +12,7 @@ import (
 // its base. New scores are sealed over the base, less the hospitals that are absent, and [state.Ranks] says which scores a board ranks.
 // Every hospital in a cell is asked all the same, since one that has stalled comes back only by delivering.
 //
-// An epoch begins when hospitals that are gone or revoked cost the base more than its tolerance, or others would add more than that.
+// An epoch begins when hospitals that are gone or revoked cost the base more than its tolerance, or others would add enough.
 // Each team's best is then scored over the new base (best.go, rescore.go), and the board follows once that has nearly every team.
 //
 // A challenge's result is on identical patients. So if no final decides it, the close begins an epoch with no tolerance.
@@ -24,6 +24,8 @@ const (
 	mostBehindPercent = 5
 	// A new base leaves out hospitals that have been absent for one in awayShare of the patience, for which every team's best would wait.
 	awayShare = 6
+	// A wider base must add one in widenShare of the tolerance. Such a step leaves most scores ranked, and so costs few second ones.
+	widenShare = 3
 )
 
 // hasBoard reports whether a panel is one whose scores a leaderboard ranks.
@@ -82,10 +84,14 @@ func (s *step) reviewBase(name string) {
 	}
 	isLost := len(kept) == 0 || records-recordsOf(panel, kept) > base.Tolerance || s.isBelowFloor(name, kept)
 	mustChange := isLost || (base.Tolerance > 0 && s.decidesResult(name))
+	toBeat := records
+	if len(turns.Teams) > 0 { // until then an epoch costs nothing
+		toBeat += base.GetTolerance() / widenShare
+	}
 	if !mustChange {
 		choices = choices[:1]
 		// A patch that no sum has lacked can be made anew, to suit those that are back.
-		if wider, _ := c.widest(choices[0]); recordsOf(panel, wider) <= records+base.Tolerance && panel.UnusedPatches == 0 {
+		if wider, _ := c.widest(choices[0]); recordsOf(panel, wider) <= toBeat && panel.UnusedPatches == 0 {
 			return
 		}
 		turns.CouldWiden = !s.mayWiden(name)
@@ -104,7 +110,7 @@ func (s *step) reviewBase(name string) {
 		}
 		tolerance := s.toleranceOf(name, seats)
 		isSame := slices.Equal(seats, base.GetSeats()) && (tolerance == 0) == (base.Tolerance == 0)
-		if !isSame && (mustChange || recordsOf(panel, seats) > records+base.Tolerance) {
+		if !isSame && (mustChange || recordsOf(panel, seats) > toBeat) {
 			c.remember(history)
 			panel.UnusedPatches = unused
 			s.beginEpoch(name, seats, tolerance)

@@ -181,7 +181,7 @@ func TestOneHospitalKeepsARivalUnrankedForNoLongerThanThePatience(t *testing.T) 
 		t.Errorf("a hospital that always has other work keeps the rival unranked for %v", waited)
 	}
 	s.Consortium = start
-	if waited := untilRanked(1000); waited < patience || waited > patience+10*time.Second || slices.Contains(s.epochs().Ranked.Seats, spiteful) {
+	if waited := untilRanked(1000); waited < patience*9/10 || waited > patience || slices.Contains(s.epochs().Ranked.Seats, spiteful) {
 		t.Fatalf("the rival is ranked after %v, on %v", waited, s.epochs().Ranked.Seats)
 	}
 	s.Rest(3 * patience.Milliseconds())
@@ -332,6 +332,17 @@ func TestAWidePanelRanksWithinATenthAndHasItsResultOnIdenticalPatients(t *testin
 		}
 	}
 	wantCleanAudit(t, s.Consortium)
+}
+
+func TestLatecomersJoinAWideBaseAtOnceWhileNoTeamHasAScore(t *testing.T) {
+	s := newStage(60, nil)
+	for _, seat := range seatsUpTo(60, 65) {
+		s.Pass(s.HospitalMotion(lt.HospitalName(seat)))
+		s.Accept(s.Enrol(lt.HospitalName(seat), "sepsis", 10, 0))
+	}
+	if base := s.epochs().Ranked; len(base.Seats) != 65 {
+		t.Errorf("the base is %v", base)
+	}
 }
 
 func TestNoScoreBaseOrFinalFallsBelowTheFloor(t *testing.T) {

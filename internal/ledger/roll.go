@@ -15,7 +15,11 @@ import (
 // Each going and coming can cost every team a second score. So only the first time is a hospital back as soon as it returns.
 // It then stays out for 4, 16, 64 and 256 times the patience.
 
-const mostTimesGone = 5
+const (
+	mostTimesGone = 5
+	// A debt falls due early by one in rescoringShare of the patience, which leaves time to score every team's best again within that.
+	rescoringShare = 20
+)
 
 // rollStepMs is the most that one block adds to an absence. Members wake a quiet ledger that often while one
 // is being timed, so the rest of a longer gap was an outage, in which no hospital could have come back.
@@ -134,11 +138,13 @@ func (s *step) callRoll(name string) {
 // A team can build a model that is not proved so that it fails at one hospital. That makes no debt, and is given up instead.
 func (s *step) callInDebts(name string) (debtors []uint32) {
 	spec, base := s.SpecOf(name), s.baseOf(name)
+	patienceMs, stallMs := form.PatienceMs(spec), int64(spec.StallMs)
+	latestMs := max(patienceMs, stallMs) + min(max(patienceMs, stallMs), lapseStalls*stallMs)
 	for _, t := range s.openSeconds(name) {
 		progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
-		ageMs, dueMs := s.At().TimeMs-max(t.Saved.TimeMs+progress.ExcusedMs, base.Began.TimeMs), max(form.PatienceMs(spec), int64(spec.StallMs))
+		ageMs, dueMs := s.At().TimeMs-max(t.Saved.TimeMs+progress.ExcusedMs, base.Began.TimeMs), max(patienceMs-patienceMs/rescoringShare, stallMs)
 		if t.Proof == nil {
-			dueMs = max(dueMs, lapseStalls*int64(spec.StallMs))
+			dueMs = max(patienceMs, lapseStalls*stallMs)
 		}
 		lacking := remaining(state.Panels.Must(s.View, name), s.lackingInBase(t, progress))
 		switch {
@@ -149,7 +155,7 @@ func (s *step) callInDebts(name string) (debtors []uint32) {
 			s.giveUpUnproved(t)
 		case t.Proof != nil && s.isMostlyReported(t):
 			for _, seat := range lacking {
-				if ageMs < dueMs+min(dueMs, lapseStalls*int64(spec.StallMs)) && s.isCatchingUp(s.seated(name, seat)) {
+				if ageMs < latestMs && s.isCatchingUp(s.seated(name, seat)) {
 					s.timeUntil(name, s.At().TimeMs+int64(spec.SilenceMs))
 				} else {
 					debtors = append(debtors, seat)
@@ -163,7 +169,7 @@ func (s *step) callInDebts(name string) (debtors []uint32) {
 }
 
 // isCatchingUp reports whether a debt may be that of an honest hospital: one that has been away for less than the patience,
-// or must do other work first. It gets a respite, of ten stall times at most.
+// or must do other work first. It gets a respite, of ten stall times at most beyond the patience.
 func (s *step) isCatchingUp(hospital *wire.Hospital, duty *wire.Duty) bool {
 	spec := s.SpecOf(duty.Panel)
 	return isSilent(hospital, spec, s.faulty) || s.At().TimeMs-hospital.BusyMs < int64(spec.StallMs) ||

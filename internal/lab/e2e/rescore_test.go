@@ -51,7 +51,7 @@ func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
 	if resent, left := c.submit(narrow.model), c.quotaLeft(0); resent.tally != narrow.tally || left != ledger.DailyQuota-2 {
 		t.Errorf("sent again, it is tally %d, and %d of the quota is left", resent.tally, left)
 	}
-	c.expect("scored again as 3", "status", fmt.Sprint(narrow.tally))
+	c.expect("ranked by score 3", "status", fmt.Sprint(narrow.tally))
 	c.expect("3 (2 again)", "leaderboard", "--challenge", "sepsis")
 	c.checkAgreement(k, 2)
 }

@@ -24,5 +24,5 @@ Once a closed challenge had every team's best over one cohort, we stopped those 
 scores that had left a hospital out were still widened, as promise 114 demands. They made a group that had every team and not every best, and the wrong team won ([F80](F80-a-return-after-the-close.md)).
 
 ## Tests
-Seen to fail without the fix: `ledger.TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins` and `TestAResultMovesOnlyForHospitalsThatItLacks`.
+Seen to fail without the fix: `ledger.TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins` and `TestAResultNeverMoves`.
 `TestASubmissionThatIsScoredLongAfterTheCloseStillCounts` and `TestAReturnAfterTheCloseRanksEachTeamByItsBest` hold what must still move.

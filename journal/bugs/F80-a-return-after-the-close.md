@@ -17,4 +17,4 @@ It is undone. Every team's best goes first to each new standing cohort, closed o
 F100 needed another fix.
 
 ## Tests
-`ledger.TestAReturnAfterTheCloseRanksEachTeamByItsBest`.
+`ledger.TestAReturnAtTheCloseRanksEachTeamByItsBest`.

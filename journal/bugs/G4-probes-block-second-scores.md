@@ -17,4 +17,4 @@ Under rules 3 it waits in a queue of its own.
 None.
 
 ## Tests
-`ledger.TestProbesThatNeverEndHoldUpNoOtherSecondScore`.
+`ledger.TestAHospitalThatIsGoneHoldsUpNoSecondScore`.

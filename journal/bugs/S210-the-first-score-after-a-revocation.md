@@ -19,7 +19,7 @@ During a pause the panel waits for its turn. A first score is then sealed and qu
 
 ## Tests
 `ledger.TestScoresAroundARevocationAreRankedWithLaterOnes` has each of the four, in one challenge and in three. All eight cases were seen to fail without the fix, as was
-`ledger.TestSearchesAfterARevocationAreRationedAndHoldNoFirstScore`. The simulation now follows a patch that no seal made, and still holds later seals to its twin.
+`ledger.TestSearchesAfterARevocationAreRationed`. The simulation now follows a patch that no seal made, and still holds later seals to its twin.
 The first case was run again on real nodes, and all four scores were in one group.
 
 ## Cost

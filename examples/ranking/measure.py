@@ -149,10 +149,8 @@ def measure(case: str, runs: int, changes: dict[str, Any]) -> tuple[float, bool]
         taus.append(kendalltau(places, range(len(places))).statistic)
         is_whole = is_whole and ranked == len(field) and set(board.records) == {len(challenge.table.private)}
         error = (board[figure].fillna(board.rank_bound) - exact[teams]).std()
-        print(
-            f"  tau {taus[-1]:.3f}; {ranked} ranked on {board.records.min()}; error {error:.4f}; the first is truly {places[0]}",
-            flush=True,
-        )
+        found = f"{ranked} ranked on {board.records.min()} patients; error {error:.4f}; the first is truly {places[0]}"
+        print(f"  tau {taus[-1]:.3f}; {found}", flush=True)
     return float(np.mean(taus)), is_whole
 
 

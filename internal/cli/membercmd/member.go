@@ -167,8 +167,10 @@ func (a *app) readChallenge(path string) (*approval, error) {
 	for _, warning := range score.OutlookOf(p.Spec, 0, p.File.ClassShares(p.Spec)).Warnings {
 		a.Note("warning: %s", warning)
 	}
-	prevalence, _ := p.File.Prevalence(p.Spec)
-	a.Note("%s", challenge.Caution(p.Spec, p.File.ExpectedRecords, prevalence))
+	expected := challenge.Population{Records: p.File.ExpectedRecords, Hospitals: int(p.File.ExpectedHospitals)}
+	expected.Prevalence, _ = p.File.Prevalence(p.Spec)
+	expected.Truths, _ = p.File.Truths(p.Spec)
+	a.Note("%s", challenge.Caution(p.Spec, expected))
 	motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: p.Spec}}
 	return &approval{motion: motion, sample: p.Sample, Name: p.Spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}, nil
 }

@@ -81,6 +81,11 @@ Run it before you send the file, since its noise and its proofs cannot be change
 				a.Note("warning: the forecast assumes a prevalence of %.2g, and a rarer outcome ranks far worse. Give yours as --prevalence, or expected_prevalence in the file.", p.Prevalence)
 			}
 		}
+		var lacksTruths bool
+		p.Truths, lacksTruths = file.Truths(spec)
+		if lacksTruths && spec.Noise != nil {
+			a.Note("warning: the forecast assumes that a number's truths fill its range, and heaped ones rank far worse. Give a sample that has them.")
+		}
 		hospitals := cmp.Or(p.Hospitals, int(file.ExpectedHospitals))
 		p.Hospitals = cmp.Or(hospitals, max(challenge.UsualHospitals, int(spec.MinHospitals)))
 		sizes := []uint64{2_000_000, 100_000, 5_000}
@@ -149,7 +154,7 @@ func (c *checkedChallenge) write(w io.Writer) {
 	cli.Wrap(w, "", costOfAbsence(c.spec, c.hospitals))
 	fmt.Fprintln(w)
 	if c.Noise.Off {
-		cli.Wrap(w, "", challenge.Caution(c.spec, 0, 0))
+		cli.Wrap(w, "", challenge.Caution(c.spec, challenge.Population{}))
 		return
 	}
 	scores := fmt.Sprintf("with %d scores each", c.Noise.ScoresPerTeam)

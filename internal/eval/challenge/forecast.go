@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -20,6 +21,8 @@ type Population struct {
 	// Prevalence is the share of the records that are positive, or with more than two classes, of the rarest.
 	// For the time to an event, it is the share that has the event. A number has none.
 	Prevalence float64 `json:"prevalence"`
+	// Truths has, by label, each number's values in the sample, in order. See [File.Truths].
+	Truths map[string][]float64 `json:"-"`
 	// Spread is the standard deviation of the teams' true figures. With 0 it is [usualSpread].
 	Spread float64 `json:"-"`
 }
@@ -119,27 +122,28 @@ func forecastMetrics(spec *wire.ChallengeSpec) []string {
 }
 
 // Caution says, for whoever is about to admit a challenge, what its choices about noise and proofs mean.
-// Its forecast is for so many records, and for this prevalence. With 0 it says that their number is not known, and gives two sizes.
-func Caution(spec *wire.ChallengeSpec, records uint64, prevalence float64) string {
-	noise := noiseCaution(spec, records, prevalence)
+// Its forecast is for the records that are expected. With 0 it says that their number is not known, and gives two sizes.
+func Caution(spec *wire.ChallengeSpec, p Population) string {
+	noise := noiseCaution(spec, p)
 	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
 		return noise
 	}
 	return noise + " It admits models with no proof of inference, whose scores rest on the hospitals' word. Only hospitals that set allow_unproved_models will join."
 }
 
-func noiseCaution(spec *wire.ChallengeSpec, records uint64, prevalence float64) string {
+func noiseCaution(spec *wire.ChallengeSpec, p Population) string {
 	if spec.Noise == nil {
 		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
 			"Only hospitals that set allow_exact_counts will join.", spec.Name)
 	}
 	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, form.PromisedScores(spec.Noise))
-	sizes := []uint64{records}
-	if records == 0 {
+	sizes := []uint64{p.Records}
+	if p.Records == 0 {
 		caution, sizes = caution+" It does not say how many records it expects, so ask its organiser.", []uint64{UsualRecords / 20, UsualRecords}
 	}
-	for _, records := range sizes {
-		f, err := NewForecast(spec, Population{Records: records, Hospitals: max(UsualHospitals, int(spec.MinHospitals)), Prevalence: prevalence})
+	p.Hospitals = max(cmp.Or(p.Hospitals, UsualHospitals), int(spec.MinHospitals))
+	for _, p.Records = range sizes {
+		f, err := NewForecast(spec, p)
 		if err != nil {
 			continue
 		}
@@ -147,7 +151,7 @@ func noiseCaution(spec *wire.ChallengeSpec, records uint64, prevalence float64) 
 		if deviation := f.Errors[0].Noise; deviation != nil {
 			effect = fmt.Sprintf("is an error of about %.2g in", *deviation)
 		}
-		caution += fmt.Sprintf(" On %d records with a prevalence of %.3g, that %s %s.", records, prevalence, effect, spec.RankBy)
+		caution += fmt.Sprintf(" On %d records with a prevalence of %.3g, that %s %s.", p.Records, p.Prevalence, effect, spec.RankBy)
 		if f.TooNoisy {
 			caution += " That is too much to rank models well."
 		}

@@ -110,3 +110,15 @@ func TestTheForecastOfASealedFinalIsItsSimulatedTau(t *testing.T) {
 		t.Errorf("it forecasts noise of %.5f and a tau of %.3f, where those are %.5f and %.3f", *o.Noise, o.Tau, noise, agreement)
 	}
 }
+
+// On real nodes this leaderboard ranked nobody. Most patients had no visit, which a grid of whole numbers does not show.
+func TestTheForecastOfANumberGoesByTheSamplesTruths(t *testing.T) {
+	sample := "x,visits\n" + strings.Repeat("1,0\n", 75) + strings.Repeat("2,1\n", 13) + strings.Repeat("3,2\n", 7) + "4,3\n4,3\n5,4\n6,6\n7,10\n"
+	f := fileWith(t, "targets = [{ label = 'visits', min = 0, max = 10 }]\nexpected_records = 22765\nnoise = { epsilon = 8, teams = 60, scores_per_team = 5 }")
+	f.Sample = writeIn(t, t.TempDir(), "sample.csv", sample)
+	spec := lt.Must(f.Spec())
+	truths, lacksOne := f.Truths(spec)
+	if o := lt.Must(NewForecast(spec, Population{Records: 22_765, Hospitals: 7, Prevalence: 0.1, Truths: truths})).Board; lacksOne || o.Suits || o.Ranks == "all" || o.Spread > 0.01 {
+		t.Errorf("got %+v", o)
+	}
+}

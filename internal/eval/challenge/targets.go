@@ -255,6 +255,18 @@ func (f *File) CheckNew() error {
 	return nil
 }
 
+// Truths returns, by label, each number's values in the sample, in order. It says if the sample lacks one, whose forecast is then a guess.
+func (f *File) Truths(spec *wire.ChallengeSpec) (truths map[string][]float64, lacksOne bool) {
+	truths = map[string][]float64{}
+	for _, t := range spec.Targets {
+		if target.TypeOf(t) == target.Numeric {
+			values, _ := Target{Label: t.Label}.valuesIn(f.Sample)
+			truths[t.Label], lacksOne = slices.Sorted(slices.Values(values)), lacksOne || len(values) == 0
+		}
+	}
+	return truths, lacksOne
+}
+
 // valuesIn returns the target's values in a sample, and those of the records that had the event.
 // They are nil if there is no such sample. A bad one is reported when it is hashed.
 func (t Target) valuesIn(sample string) (values, ofEvents []float64) {

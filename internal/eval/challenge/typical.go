@@ -50,7 +50,7 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 		case target.Region:
 			c.Signed.Histogram = [][]int64{{int64(p.Records)}}
 		default:
-			c.Signed.Histogram, c.Bins, err = typicalValues(t, p, spec.Sample != nil)
+			c.Signed.Histogram, c.Bins, err = typicalValues(t, p)
 		}
 		if err != nil {
 			return nil, err
@@ -131,9 +131,9 @@ func typicalRisks(t target.Table, prevalence float64, records uint64) (histogram
 func normalBelow(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }
 
 // typicalValues draws the same records each time, and scales their counts up or down.
-func typicalValues(t target.Table, p Population, hasSample bool) (histogram [][]int64, _ *binning.Bins, _ error) {
+func typicalValues(t target.Table, p Population) (histogram [][]int64, _ *binning.Bins, _ error) {
 	const drawn = 20_000
-	rowAt, random := typicalRows(t, p.Prevalence, hasSample), rand.New(rand.NewPCG(1, 1))
+	rowAt, random := typicalRows(t, p.Prevalence, p.Truths[t.Label]), rand.New(rand.NewPCG(1, 1))
 	rows, predictions := make([]int, drawn), make([]float32, drawn)
 	for i := range rows {
 		known := typicalCorrelation * random.NormFloat64()
@@ -156,19 +156,20 @@ func typicalValues(t target.Table, p Population, hasSample bool) (histogram [][]
 	return histogram, bins, nil
 }
 
-// typicalRows returns the row at each rank from 0 to 1, by undoing the rule by which a grid is chosen. Each interval of time has
-// an equal share of the events, and the others are followed to the end. A number's grid is as dense as the cube root of its sample's
-// records, and with no sample each row has as many.
-func typicalRows(t target.Table, prevalence float64, hasSample bool) func(rank float64) int {
+// typicalRows returns the row at each rank from 0 to 1. Each interval of time has an equal share of the events, and the others are followed
+// to the end. A number is spread as its truths in the sample are, or without those evenly over its rows.
+func typicalRows(t target.Table, prevalence float64, truths []float64) func(rank float64) int {
+	if len(truths) > 0 {
+		return func(rank float64) int {
+			row, _ := target.Nearest(t.Grid, float32(truths[int(rank*float64(len(truths)-1))]))
+			return row
+		}
+	}
 	upTo, sum := make([]float64, t.Rows), 0.0
 	for row := range upTo {
 		switch {
-		case t.Kind == target.Number && !hasSample:
-			sum++
 		case t.Kind == target.Number:
-			below, above := max(row-1, 0), min(row+1, t.Rows-1)
-			width := float64(t.Grid[above]-t.Grid[below]) / float64(above-below)
-			sum += 1 / (width * width)
+			sum++
 		case row == t.Rows-2:
 			sum += 1 - prevalence
 		case row%2 == 1 && row < t.Rows-1:

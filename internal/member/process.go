@@ -12,7 +12,7 @@ import (
 
 // These are sixteenths of the bound on memory. The capacity is for all that others can make a member hold. The ceiling is for that, the member's
 // own heap and the garbage. The rest is for the program and the database's caches: see internal/BOUNDS.md.
-const capacityParts, ceilingParts, garbageParts, mostGarbageParts = 11, 13, 4, 5
+const capacityParts, ceilingParts, garbageParts, mostGarbageParts = 11, 13, 3, 5
 
 // Pools and garbage grow with the bound up to mostStretch times the least. No honest load gains from more.
 const mostStretch = 8

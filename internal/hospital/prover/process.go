@@ -15,7 +15,9 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -92,7 +94,7 @@ func Start(o Options) (*Process, error) {
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(50*time.Microsecond), 0, 0, 0)
 		defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
 		child, err := os.StartProcess("/proc/self/exe", []string{processName, fmt.Sprint(o.GarbageBytes, o.MostGarbageBytes, o.UsualBytes, o.MostBytes)}, &os.ProcAttr{
-			Dir: "/", Env: []string{"GOMAXPROCS=" + strconv.Itoa(o.Cores), "MALLOC_ARENA_MAX=1"}, Files: []*os.File{null, null, null, controlFD: theirs},
+			Dir: "/", Env: environment(o.Cores), Files: []*os.File{null, null, null, controlFD: theirs},
 			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 		})
 		if err != nil {
@@ -243,4 +245,10 @@ func (s *Shared) Close() {
 	if s.process != nil {
 		s.process.Close()
 	}
+}
+
+// environment has nothing of the parent's but the processor's features that GODEBUG turns off, which must be off in a prover too.
+func environment(cores int) []string {
+	features := slices.DeleteFunc(strings.Split(os.Getenv("GODEBUG"), ","), func(setting string) bool { return !strings.HasPrefix(setting, "cpu.") })
+	return []string{"GOMAXPROCS=" + strconv.Itoa(cores), "MALLOC_ARENA_MAX=1", "GODEBUG=" + strings.Join(features, ",")}
 }

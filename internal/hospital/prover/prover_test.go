@@ -180,3 +180,10 @@ func TestASpareProverServesOnlyOneTaskAtATimeAndOnlyWhileItIsFit(t *testing.T) {
 		t.Error("a prover outlives its worker")
 	}
 }
+
+func TestAProverDoesWithoutTheFeaturesThatItsParentDoesWithout(t *testing.T) {
+	t.Setenv("GODEBUG", "cpu.avx512f=off,gctrace=1,cpu.avx512ifma=off")
+	if got := environment(2); got[len(got)-1] != "GODEBUG=cpu.avx512f=off,cpu.avx512ifma=off" {
+		t.Errorf("its environment is %q", got)
+	}
+}

@@ -174,8 +174,10 @@ def test_cohorts_are_ranked_apart_and_the_quota_ends(tmp_path: Path) -> None:
             team.submit(tree(0, depth=3), patience=0.2)
         narrow = team.wait(pending.value.number)
         assert narrow.records == 500
+        assert narrow.unranked and narrow.unranked in repr(narrow) and fair.unranked is None
 
         board = team.leaderboard()
+        assert board.lacks_records.sum() == 0 and board.other_records.sum() == 0
         assert board.index.tolist() == [(1, 1), (1, 2), (2, 1)]
         assert board.number.tolist() == [fair.number, weak.number, narrow.number]
         assert board.auroc.tolist() == [score.metrics["auroc"] for score in (fair, weak, narrow)]

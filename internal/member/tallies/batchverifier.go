@@ -213,7 +213,7 @@ func (c *batchVerifier) run(ctx context.Context) {
 				if batch := c.take(); len(batch) > 0 {
 					began, used := time.Now(), cputime.Thread()
 					c.verify(batch)
-					c.load.checked(cputime.Thread()-used, time.Since(began))
+					c.load.checked(len(batch), cputime.Thread()-used, time.Since(began))
 					c.finished()
 				}
 				<-c.turns

@@ -70,10 +70,11 @@ type load struct {
 // A queuer is a panel, or one of its teams.
 type queuer struct{ panel, team string }
 
-// checked notes that some checking needed so long on a core, and took so long in all.
-func (l *load) checked(needed, took time.Duration) {
+// checked notes that the check of so many reports needed so long on a core, and took so long in all.
+func (l *load) checked(reports int, needed, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.window.checked += reports
 	l.lack, l.spent, l.lackAt = min(max(l.lackNow()+took-starvedBelow*needed, 0), greatestLack), l.faded(l.spent)+took, time.Now()
 }
 

@@ -47,7 +47,7 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 	c := membertest.Backlog(10 * leastWindow)
 	l := new(load)
 	for _, want := range []uint64{leastWindow, 11 * leastWindow} {
-		l.checked(0, time.Minute)
+		l.checked(1, 0, time.Minute)
 		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
 		if l.window.tally < want || want == leastWindow && l.window.tally != want {
 			t.Errorf("with a queue of %d the window is %d, not %d", l.queue, l.window.tally, want)
@@ -70,7 +70,7 @@ func TestAStarvedMemberHoldsNoSmallModelBehindBulkyOnes(t *testing.T) {
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Key(first.Team).Sign(c.Trust.ID, bulky)}}, ClockMs: c.At.TimeMs})...)
 	}
 	small, l := c.Save(first.Team, challenge, "small"), new(load)
-	l.checked(0, time.Minute)
+	l.checked(1, 0, time.Minute)
 	lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
 	if own, _ := l.slack(); l.queue != 2*leastWindow+2 || l.window.tally < small || own > 0 {
 		t.Errorf("with a queue of %d, the window ends at %d and blocks are put off by %v", l.queue, l.window.tally, own)
@@ -79,7 +79,7 @@ func TestAStarvedMemberHoldsNoSmallModelBehindBulkyOnes(t *testing.T) {
 
 func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 	for _, queue := range []uint64{100, 2000} {
-		var h window
+		h := window{seats: 40}
 		for review := range uint64(400) { // one seal a second
 			oldest := 1 + review/4
 			h.over(oldest, oldest+queue, true)
@@ -88,6 +88,7 @@ func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 			}
 		}
 		for range 400 {
+			h.checked = 3 * h.seats
 			h.over(100, queue+100, false)
 		}
 		if h.tally < queue+100 {
@@ -110,6 +111,23 @@ func TestABurstOnAWidePanelIsLetThroughAFewAtATime(t *testing.T) {
 	}
 }
 
+// Hospitals that share the members' cores can take many seconds over their first reports, until when no check is starved.
+func TestABurstWaitsForItsFirstChecksButNotForGood(t *testing.T) {
+	var h window
+	h.advance(nil, 0, false) // before the first tally of all
+	h.seats, h.room = 1000, 0
+	for range 40 {
+		h.over(1, 100, false)
+	}
+	if h.tally != narrowestWindow+1 {
+		t.Errorf("after ten seconds with no report, the window is %d", h.tally)
+	}
+	h.checked = 3 * h.seats
+	if h.over(1, 100, false); h.tally != narrowestWindow+1+3*growth {
+		t.Errorf("after three tallies' reports, the window is %d", h.tally)
+	}
+}
+
 func TestTheCloseOfALargeFinalLeavesTheWindowNearItsQueue(t *testing.T) {
 	var h window
 	h.advance(nil, 10, true)
@@ -120,11 +138,12 @@ func TestTheCloseOfALargeFinalLeavesTheWindowNearItsQueue(t *testing.T) {
 }
 
 func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
-	var h window
+	h := window{seats: 40}
 	const perReview, stuckAt = 3, 200 // the peak of a rush, and then a minute without a seal
 	for review := uint64(1); review < stuckAt+240; review++ {
+		h.checked = perReview * (h.seats - 1)
 		h.over(min(review, stuckAt)*perReview, (review+8)*perReview, false)
-		if next := (review + 9) * perReview; review > speedUpFor && h.tally < next {
+		if next := (review + 9) * perReview; review > 8 && h.tally < next {
 			t.Fatalf("at review %d the window is %d, and tally %d comes before the next", review, h.tally, next)
 		}
 	}
@@ -142,9 +161,9 @@ func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
 		{"another challenge's", true, false, map[string]int{"theirs": longestQueue}},
 	} {
 		l := &load{queue: longestQueue, panels: c.panels, waited: time.Hour}
-		l.checked(time.Second, 3*time.Second)
+		l.checked(1, time.Second, 3*time.Second)
 		if c.starved {
-			l.checked(time.Millisecond, time.Minute)
+			l.checked(1, time.Millisecond, time.Minute)
 		}
 		if retry := link.RetryAfter(l.room("ours")); retry > 0 != c.busy || retry > longestRetry {
 			t.Errorf("%s: try again in %v", c.what, retry)
@@ -162,7 +181,7 @@ func TestAMemberIsBusyAsCheckingTakesMoreOfItsCores(t *testing.T) {
 			for range 200 {
 				time.Sleep(100 * time.Millisecond)
 				took := time.Duration(threads * float64(100*time.Millisecond))
-				l.checked(took, took)
+				l.checked(1, took, took)
 			}
 			if got := l.isBusy(4); got != want {
 				t.Errorf("with %v threads checking, busy is %v", threads, got)

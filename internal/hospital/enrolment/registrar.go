@@ -21,6 +21,7 @@ type registrar struct {
 	site       *site.Site
 	memory     *history.Memory
 	loader     recordset.Loader
+	opened     atomic.Pointer[openedMemo] // the last
 	cores      int
 	heavyBytes int // of the settings at the start
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.

@@ -89,6 +89,27 @@ func TestHospitalsThatComeAndGoDoNotDrawOutTheWaitForAReturn(t *testing.T) {
 	}
 }
 
+// It misses each first score, and delivers the second.
+func TestAHospitalThatWasWaitedForInVainIsNotWaitedForAgain(t *testing.T) {
+	s := newStage(20, nil)
+	waitForAMiss := func() time.Duration {
+		number := s.saveWithout(20, 19)
+		waited := s.withhold(number, 19, number, nil)
+		s.report(number, 19)
+		s.serve(nil, firstSeats(20)...)
+		return waited
+	}
+	for i, want := range []time.Duration{50 * time.Second, 5 * time.Second, 5 * time.Second} {
+		if waited := waitForAMiss(); (waited - want).Abs() > time.Second {
+			t.Errorf("miss %d cost %v", i+1, waited)
+		}
+	}
+	s.Rest(10 * time.Minute.Milliseconds())
+	if waited := waitForAMiss(); waited < 49*time.Second {
+		t.Errorf("ten minutes later, a narrow score goes out after %v", waited)
+	}
+}
+
 // Each of three cells lacks a hospital, or two do and the third holds a third of the records.
 func TestAPanelHasTwoPatchesForAbsencesThatLeaveItUnderHalf(t *testing.T) {
 	start, a, b, c := threeCells()

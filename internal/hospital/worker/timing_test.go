@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -48,7 +49,7 @@ func (c *prompt) TossCoin(context.Context, []byte) (coin.Value, *wire.Coin, erro
 }
 
 // rushHospital returns a hospital of the rush with so many records, and its forms for a linear model, a network and a forest.
-func rushHospital(b *testing.B, records int) (_ *recordset.Set, files [][]byte, forms []form.Form) {
+func rushHospital(b testing.TB, records int) (_ *recordset.Set, files [][]byte, forms []form.Form) {
 	c := workload.Challenge{Name: "sepsis", Classes: 10, Features: 32, Ciphertexts: 220, LabelSkew: 1, ProveInference: true, Sample: 14000, Noise: true, Withdrawals: 10}
 	models := []workload.Model{{Kind: workload.Linear}, {Kind: workload.MLP, Hidden: []int{64}}, {Kind: workload.Trees, Trees: 100, Depth: 6}}
 	plan := &workload.Plan{TestRecords: []int{records}, Workload: &workload.Workload{Challenges: []workload.Challenge{c}, Models: models}}
@@ -81,6 +82,23 @@ func rushHospital(b *testing.B, records int) (_ *recordset.Set, files [][]byte, 
 		files, forms = append(files, entry.File), append(forms, form.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key, Tally: t})
 	}
 	return set, files, forms
+}
+
+func TestOnlyUnprovedModelsWaitUntilTheMachineIsTimed(t *testing.T) {
+	set, files, forms := rushHospital(t, 2000)
+	w := lt.Must(New(t.Context(), new(settings.Config), slog.New(slog.DiscardHandler), Hooks{}))
+	defer w.Close()
+	w.timing.Wait()
+	w.timed = make(chan struct{})
+	k := w.newTask(Job{Coordinator: &prompt{file: files[0], form: forms[0]}, Form: forms[0], Set: set})
+	if err := k.score(t.Context(), k.queue()); err != nil {
+		t.Errorf("a proved model gives %v", err)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := k.count(ended, recordset.Subject{}); !errors.Is(err, context.Canceled) { // it would panic if it went on
+		t.Errorf("an unproved one gives %v", err)
+	}
 }
 
 // reportCPU reports, when the result is called, the processor time that this process and its children have taken for each round.

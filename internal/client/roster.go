@@ -2,10 +2,8 @@ package client
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -71,9 +69,4 @@ func (c *Client) Ways() (ways []Way) {
 		ways = append(ways, Way{m.card, m.charged})
 	}
 	return ways
-}
-
-// OutgrownThreshold returns what [ledger.View.OutgrownThreshold] finds.
-func (c *Client) OutgrownThreshold(ctx context.Context, challenge string) (int, error) {
-	return lookUp(ctx, c, aboutChallenge(challenge), func(v *ledger.View) (int, error) { return v.OutgrownThreshold(challenge) })
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +52,7 @@ type challengeInfo struct {
 	Terms []byte `json:"terms,omitempty"`
 
 	savesForFinal bool
+	view          *ledger.View
 	admitted      *wire.Challenge
 	spec          *wire.ChallengeSpec
 	whyTooLarge   string
@@ -62,34 +62,29 @@ type challengeInfo struct {
 }
 
 func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challengeInfo, error) {
-	// Python does this before each submission, so the reads go together.
 	c.FindNear(ctx)
-	var reads sync.WaitGroup
-	defer reads.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	readAccount := sync.OnceValues(func() (*wire.Account, error) { return c.Account(ctx, name) })
-	readSuspension := sync.OnceValues(func() (ledger.Suspension, error) { return c.Suspension(ctx, name) })
-	reads.Go(func() { readAccount() })
-	reads.Go(func() { readSuspension() })
-	readLeast := sync.OnceValues(func() (int, error) { return c.OutgrownThreshold(ctx, name) })
-	if c.Trust().Epoch() > 0 {
-		reads.Go(func() { readLeast() })
-	}
-	admitted, panel, err := c.Challenge(ctx, name)
+	view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
 	if err != nil {
 		return nil, err
 	}
-	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, admitted: admitted, spec: admitted.Spec}
+	admitted, err := view.Challenge(name)
+	if err != nil {
+		return nil, err
+	}
+	panel, err := view.Panel(form.TestPanel(name))
+	if err != nil {
+		return nil, err
+	}
+	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, view: view, admitted: admitted, spec: admitted.Spec}
 	if noise := admitted.Spec.Noise; noise != nil {
-		account, err := readAccount()
+		account, err := view.Account(form.TestPanel(name))
 		if err != nil {
 			return nil, err
 		}
 		info.Budget = new(score.BudgetOf(form.InPhase(info.spec, info.spec.NoBoard), account.Spent))
 	}
 	if c.Trust().Epoch() > 0 {
-		info.LeastThreshold, err = readLeast()
+		info.LeastThreshold, err = view.OutgrownThreshold(name)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +93,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	for _, at := range admitted.Amended {
 		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
 	}
-	suspension, err := readSuspension()
+	suspension, err := view.Suspension(name)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +102,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
 	info.whyTooLarge, info.Excluded = ledger.DescribeTooLarge(admitted.Spec, panel), ledger.ExcludedHospitals(panel)
 	if len(panel.Seats) >= int(info.MinHospitals) && !info.Unbalanced {
-		info.whyLeftOut, info.wouldWait, err = foresee(ctx, c, admitted, form.TestPanel(name))
+		info.whyLeftOut, info.wouldWait, err = foresee(view, admitted, form.TestPanel(name))
 		if err != nil {
 			return nil, err
 		}
@@ -121,12 +116,12 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 }
 
 // foresee says whom a panel of a later challenge on the same records would leave out if it opened now, and whether that leaves no cohort.
-func foresee(ctx context.Context, c *cli.Connection, admitted *wire.Challenge, panel string) (why string, waits bool, _ error) {
+func foresee(view *ledger.View, admitted *wire.Challenge, panel string) (why string, waits bool, _ error) {
 	first := admitted.Spec.SameRecordsAs
 	if first == "" || admitted.Open {
 		return "", false, nil
 	}
-	leftOut, waits, err := c.Foresee(ctx, panel)
+	leftOut, waits, err := view.Foresee(panel)
 	switch {
 	case err != nil || len(leftOut) == 0:
 		return "", false, err
@@ -383,7 +378,7 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		}
 		if final, err := c.Final(ctx, args[0]); err == nil && !info.spec.NoBoard {
 			a.warnOfFinal(info.spec, final.Panel)
-			if why, _, _ := foresee(ctx, c, info.admitted, form.FinalPanel(args[0])); why != "" {
+			if why, _, _ := foresee(info.view, info.admitted, form.FinalPanel(args[0])); why != "" {
 				a.Note("warning: in the final, %s.", why)
 			}
 		}

@@ -163,7 +163,11 @@ func TestTheConsortiumGoesFromFourToSevenToTwelveAndBack(t *testing.T) {
 		r.succeed("or only 3 of a smaller roster", "verify", r.receipts[len(r.receipts)-1], "--trust", r.TrustFile())
 		r.succeed("3 of those could decrypt", "challenge", "show", k.file.Name, "--trust", r.TrustFile())
 		ok(t, r.Client.Open(r.ctx, later.file.Name))
-		if least, err := r.Client.OutgrownThreshold(r.ctx, later.file.Name); least != 0 || err != nil {
+		view, err := r.Client.Read(r.ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: later.file.Name}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if least, err := view.OutgrownThreshold(later.file.Name); least != 0 || err != nil {
 			t.Errorf("%d members could decrypt a challenge that twelve opened: %v", least, err)
 		}
 

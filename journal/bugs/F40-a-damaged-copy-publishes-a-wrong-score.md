@@ -16,6 +16,7 @@ Damage that comes and goes between two checks is not seen.
 
 ## Cost
 One more reading of a set's files for each report, and two with a proof. Sets that fit in memory have none. It was not timed.
+A proof has since come to [check the features as it reads them](../2027-01-10-the-two-ends-of-a-score.md), and needs neither.
 
 ## Tests
 `recordset.TestDamageToAnyFileOfASetIsFoundOnTheNodeAndOnAWorker` and `worker.TestNothingThatFollowsFromADamagedCopyLeaves`.

@@ -338,7 +338,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		counts:       t.Result.GetCounts(),
 	}
 	status.Final = finalEntryOf(s)
-	if s.LeftOut {
+	if s.LeftOut && s.Stage == ledger.Entered {
 		status.dropped = wire.Refuse(wire.Reason_REASON_CLOSED, "submission %d will never be scored: %s", t.Number, status.Final.Words)
 	}
 	if s.Stage != ledger.Published {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -36,7 +37,7 @@ func (a *app) receipt() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if status.Final != nil && status.Final.Finalist != 0 {
+		if status.Stage == ledger.Entered && status.Final.Finalist != 0 {
 			status, err = c.TallyStatus(ctx, status.Final.Finalist)
 		}
 		if err != nil {

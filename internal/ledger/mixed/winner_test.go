@@ -133,6 +133,9 @@ func (w *world) couldScoreAllAgain(panel string, teams int) bool {
 // checkBoards judges each board that has nothing left to do, unless its budget has run short. Merits here have no noise.
 func (w *world) checkBoards() {
 	for _, spec := range w.specs {
+		if spec.NoBoard {
+			continue
+		}
 		name := form.TestPanel(spec.Name)
 		bests := w.bests(name)
 		if *realFlag || len(bests) == 0 || !w.couldScoreAllAgain(name, len(bests)) ||

@@ -27,6 +27,10 @@ func TestSealedFinalsWithEveryOtherFeature(t *testing.T) {
 	}
 }
 
+func TestASubmissionThatIsSetAsideAfterItsFinalistWasSealed(t *testing.T) {
+	playAll(t, kind{sealing: true}, 0, []uint64{746995473463})
+}
+
 // seal gives drawn terms a sealed final. Challenges on the same records must agree on whether they have a leaderboard.
 func (w *world) seal(spec *wire.ChallengeSpec) {
 	if !form.HasFinal(spec) {

@@ -18,7 +18,12 @@ const (
 	maxSkewMs     = 3_000
 )
 
-var finalPanel = form.FinalPanel(challenges[0])
+func (k kind) finalPanel() string {
+	if k.noBoard {
+		return form.TestPanel(challenges[0])
+	}
+	return form.FinalPanel(challenges[0])
+}
 
 func (k kind) setTimes(spec *wire.ChallengeSpec, nowMs int64) {
 	if !k.timed {
@@ -26,7 +31,7 @@ func (k kind) setTimes(spec *wire.ChallengeSpec, nowMs int64) {
 	}
 	spec.ClosesMs = nowMs + closesAfterMs
 	if spec.Name == challenges[0] {
-		spec.FinalPatienceMs = spec.StallMs
+		spec.FinalPatienceMs, spec.SealedFinal, spec.NoBoard = spec.StallMs, k.sealed, k.noBoard
 		if k.shortlist {
 			spec.FinalShortlist = uint32(len(teams) - 1)
 		}
@@ -81,13 +86,23 @@ func (w *world) checkFinalist(t *wire.Tally) {
 	}
 }
 
+// checkEntry is for a submission that was saved only for the final. It wants a reason for that, and no work on it.
+func (w *world) checkEntry(t *wire.Tally) {
+	w.require(t.Seal == nil && !slices.Contains(w.agenda.Collecting, t.Number), "tally %d is run before the final", t.Number)
+	if t.Saved.Height == w.At.Height {
+		isSpent := w.sealed && w.noisy && ledger.ScoresUsed(ledgertest.Must(w.view.TeamNamed(t.Team)), challenges[0]) == w.spec(t.Panel).Noise.ScoresPerTeam
+		w.require(w.noBoard || isSpent || !w.hasCohort(t.Panel), "tally %d is saved only for the final, though its board could score it", t.Number)
+		w.events["submissions saved only for the final"]++
+	}
+}
+
 // checkJointSeal leaves it to the audit's record to see that the finalists have one cohort.
 func (w *world) checkJointSeal(t *wire.Tally) {
 	if final := ledgertest.Must(w.view.Final(challenges[0])); final.Sealed.Height != w.At.Height {
 		w.events["finalists postponed, and sealed later"]++
 		return
 	}
-	rule := w.rule(finalPanel)
+	rule := w.rule(w.finalPanel())
 	var due []int
 	for seat := range rule.Records {
 		if w.hospitals[seat].isHealthy() || slices.Contains(t.Seal.Cohort, uint32(seat)) {
@@ -111,7 +126,7 @@ func (w *world) finalistCanBeSealed(number uint64) bool {
 		return !slices.ContainsFunc(final.Cohort, func(seat uint32) bool { return revoked(seat) && ledger.Counted(progress, seat) == nil })
 	}
 	left := 0
-	for seat := range w.rule(finalPanel).Records {
+	for seat := range w.rule(w.finalPanel()).Records {
 		if !revoked(uint32(seat)) {
 			left++
 		}

@@ -77,9 +77,22 @@ func (r *reuse) revoke() {
 }
 
 func (r *reuse) block(entries [][]byte) {
+	defer r.checkEntries(r.agenda.GetTallies())
 	for _, verdict := range r.BlockAt(r.At.TimeMs+500, 0, entries...).Verdicts {
 		if wire.ReasonOf(verdict) == wire.Reason_REASON_CONFLICT {
 			r.events["terms or enrolments refused"]++
+		}
+	}
+}
+
+// checkEntries follows a block. A submission may go unscored only if revocations have left its own board no cohort.
+func (r *reuse) checkEntries(known uint64) {
+	view := r.View()
+	for number := known + 1; number <= ledgertest.Must(view.Agenda()).Tallies; number++ {
+		if t := ledgertest.Must(view.Tally(number)); t.ForFinal {
+			r.require(strings.Contains(ledgertest.Must(view.Suspension(form.ChallengeOf(t.Panel))).Why, "without its revoked hospitals"),
+				"tally %d is saved only for the final, though its board is not suspended", number)
+			r.events["submissions saved only for the final"]++
 		}
 	}
 }

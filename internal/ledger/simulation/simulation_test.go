@@ -61,6 +61,15 @@ func TestSchedulesWithTimesAndFinals(t *testing.T) {
 		"teams revoked while their tallies collect")
 }
 
+func TestSchedulesWithASealedFinal(t *testing.T) {
+	for _, noBoard := range []bool{false, true} {
+		k := kind{timed: true, noisy: true, sealed: true, noBoard: noBoard}
+		playAll(t, seeds(30), k, "submissions saved only for the final", "finalists that were not the latest", "finals that left a hospital out", "seals with widened noise")
+		k.changing = true
+		playAll(t, seeds(8), k, "finalists sealed", "hospitals revoked")
+	}
+}
+
 func TestSchedulesOfStudies(t *testing.T) {
 	playAll(t, seeds(30), kind{noisy: true, study: true}, "submissions refused for the budget", "seals with widened noise")
 }

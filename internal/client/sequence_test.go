@@ -343,3 +343,36 @@ func TestTheDayOfAQuotaIsTheLedgers(t *testing.T) {
 		t.Errorf("the day is %d, and the ledger's %d", got, ledger.Day(at.TimeMs))
 	}
 }
+
+// racing orders what other members have kept just as a skip comes, and makes no block after that.
+type racing struct {
+	*withholding
+	others *withholding
+}
+
+func (r racing) Post(ctx context.Context, signed *wire.Signed) (*wire.Moment, error) {
+	if r.others.release() > 0 {
+		return new(wire.Moment), nil
+	}
+	return r.withholding.Post(ctx, signed)
+}
+
+// A choice takes effect a block after it has used its number up.
+func TestARepeatIsNotSaidToCountWhileAnEarlierChoiceTakesEffect(t *testing.T) {
+	t.Parallel()
+	c := lt.New(4)
+	spec := c.NoisySpec("cup", 2, 0)
+	spec.ClosesMs, spec.FinalPatienceMs, spec.SealedFinal, spec.NoBoard = c.At.TimeMs+3_600_000, spec.StallMs, true, true
+	c.Launch(spec, nil, "ada")
+	older, honest := c.Save("ada", "cup", "older"), withholdingOn(c)
+	c.Save("ada", "cup", "latest")
+	briefly, giveUp := context.WithCancel(t.Context())
+	cutOff := honest.with(func() error { giveUp(); return errors.New("cut off") })
+	if err := choosing(older)(briefly, answeredBy(t, c, c.Key("ada"), cutOff)); !errors.Is(err, client.ErrNoAnswer) {
+		t.Fatalf("the choice gave %v", err)
+	}
+	told := must(answeredBy(t, c, c.Key("ada"), racing{honest, cutOff}).Send(t.Context(), c.Key("ada"), "cup", []byte("latest"), new(wire.Bins), ""))
+	if told.Final.Counts != older {
+		t.Errorf("submission %d is chosen, and the team is told: %s", older, told.Final.Words)
+	}
+}

@@ -65,6 +65,7 @@ type Status struct {
 	KeptOut wire.Grounds `json:"-"`
 
 	signedUs int64    // as in the submission that was saved
+	choosing bool     // its team has made a choice for the final that has yet to take effect
 	at       mark     // the checkpoint that proves it
 	dropped  error    // why it will never be scored
 	cohort   []uint32 // its seats, once it is sealed
@@ -148,10 +149,15 @@ func (c *Client) sendAsItIs(ctx context.Context, team *identity.Key, challenge s
 	}
 	// One that was saved before has used up no number. Another, whose call timed out, could still displace it from a sealed final.
 	if spec, err := c.anyTerms(ctx, challenge); err == nil && spec.SealedFinal && status.Final != nil && status.signedUs != submission.SignedUs {
-		if err := c.voidAs(ctx, team, ledger.SubjectOfSubmission(spec, submission, id)); err != nil {
-			return nil, err
+		for {
+			if err := c.voidAs(ctx, team, ledger.SubjectOfSubmission(spec, submission, id)); err != nil {
+				return nil, err
+			}
+			status, err = c.Status(ctx, status.ID)
+			if err != nil || !status.choosing { // or else a choice used the number up, and takes effect only in the next block
+				return status, err
+			}
 		}
-		return c.Status(ctx, status.ID)
 	}
 	if height, err := present(); err != nil || status.Height < height {
 		// A state proof of any age proves that it is saved, but not how far it has come.
@@ -331,6 +337,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Previous:     t.Previous,
 		KeptOut:      s.KeptOut,
 		signedUs:     s.Submission.SignedUs,
+		choosing:     state.EntrantOf(s.Team, s.Spec.Name).GetAsked() != 0,
 		at:           markOf(v.At()),
 		dropped:      state.WasDropped(t),
 		cohort:       t.Seal.GetCohort(),

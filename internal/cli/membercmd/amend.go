@@ -19,7 +19,8 @@ func (a *app) memberAmend() *cobra.Command {
 		Long: `Approve a change to a challenge before its close. Members must give the same flags.
 
 An amendment can correct the text, put off the close, raise a limit on models, or withdraw the challenge. It changes no score
-and adds no privacy budget, so with noise a later close gives a team no more scores. What was saved is still scored.`,
+and adds no privacy budget, so with noise a later close gives a team no more scores. What was saved is still scored,
+unless it was saved only for the final, which a withdrawn challenge does not have.`,
 		Args: cobra.ExactArgs(1),
 	}
 	amendment, flags := new(wire.Amendment), cmd.Flags()

@@ -108,7 +108,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	}
 	if hasBounds && b.Sealed {
 		columns = slices.Insert(columns, 2, "if fair")
-		fmt.Fprintln(w, "Those ties allow for one hospital that widens its noise as far as it can. IF FAIR has them if none has.")
+		fmt.Fprintln(w, "Those ties allow for one hospital that widens its noise as far as it can, and chooses who has withdrawn. IF FAIR has them if none does.")
 	}
 	if b.Base.Tolerance > 0 {
 		if !hasBounds {

@@ -4,10 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -61,6 +64,41 @@ func TestASealedFinalRanksEveryFinalistByAnyFigure(t *testing.T) {
 			if last := ranked[teams-1]; by == "auroc" && records > 80 && (last.Team != "no bins" || last.Rank != teams) {
 				t.Errorf("on %d records, the last is %s, in place %d", records, last.Team, last.Rank)
 			}
+		}
+	}
+}
+
+// Two teams send the same model. One hospital leaves out its worst patients for one of them alone, and the noise happens to be 0.
+func TestASealedFinalsTiesAllowForOneHospitalsWithdrawals(t *testing.T) {
+	const records = 7000
+	for _, terms := range []struct{ hospitals, withdrawals uint32 }{{100, 10}, {7, 100}} {
+		spec, bins := specWithWithdrawals(challenge.Target{Label: "y", Classes: []string{"no", "yes"}, Bins: new(uint32(8)), Loss: &challenge.Loss{Rule: "brier"}})
+		spec.SealedFinal, spec.RankBy, spec.Noise.Withdrawals = true, "brier", terms.withdrawals
+		kinds, outcomes := drawOutcomes(rand.New(rand.NewPCG(5, 6)), spec, records, 0.3, 0.1)
+		var worst []int
+		for i := 0; len(worst) < int(terms.withdrawals); i++ {
+			if kinds[i] == 1 && outcomes[i] <= 1 {
+				worst = append(worst, i)
+			}
+		}
+		var scores []*score.Score
+		for i, withdrawn := range [][]int{nil, worst} {
+			layout, width := lt.Must(form.LayoutIn(spec, bins, true)), form.SizeFinalNoise(spec, int(terms.hospitals), 2).Width
+			layout.Withdrawn = withdrawn
+			row := &wire.Row{Tally: uint64(3 + i), Entered: uint64(1 + i), Team: fmt.Sprint(i), Figures: version.Figures.Newest(), Bins: bins,
+				NoiseWidth: width.Stated(), Counts: layout.Remaining(lt.Must(layout.CountOutcomes(kinds, outcomes)))}
+			for j, own := range layout.NoiseWidths(width) {
+				row.Counts[j] = row.Counts[j]*own.Unit() + uint64(terms.hospitals)*(own.Mean()+layout.Offsets()[j]*own.Unit())
+			}
+			panel := new(wire.Panel)
+			for seat := range terms.hospitals {
+				row.Cohort, panel.Seats = append(row.Cohort, seat), append(panel.Seats, &wire.Seat{Records: records / uint64(terms.hospitals)})
+			}
+			scores = append(scores, lt.Must(score.Of(spec, panel, row)))
+		}
+		first := board.New(spec, scores, true).Groups[0].Scores[0]
+		if first.Team != "1" || first.Tied != (board.Tie{1, 2}) || !first.TiedIfFair.IsZero() {
+			t.Errorf("with %+v, team %s is first, and is tied for %v, or if fair for %v", terms, first.Team, first.Tied, first.TiedIfFair)
 		}
 	}
 }

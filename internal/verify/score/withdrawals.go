@@ -2,6 +2,7 @@ package score
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -25,6 +26,13 @@ func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 	}
 	w := &Withdrawals{PerHospital: each, InAll: min(each*uint64(len(s.Hospitals)), s.Records)}
 	s.Withdrawals, w.OneCouldMove = w, s.leewayOfMissing(each)[0]
+	if s.Final && spec.SealedFinal && s.merit.Figure != nil { // a hospital may name other patients for each finalist
+		_, bounds := s.scored.LeewayOfMissing(each)
+		s.merit.Bend = math.Inf(1)
+		if bound, isBounded := bounds[s.rankBy]; isBounded {
+			s.merit.Bend = bound
+		}
+	}
 	if s.InferenceProved {
 		s.addLeewayOfMissing(w.InAll, s.Proof.Extent == Exact)
 		for i := range s.Subgroups {

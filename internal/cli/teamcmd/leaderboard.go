@@ -95,6 +95,9 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	if b.Base.IsResult && !b.Provisional {
 		fmt.Fprintln(w, "The challenge has closed, and this is its result.")
 	}
+	if b.Base.MayLackTeams {
+		fmt.Fprintln(w, "The privacy budget ran out before every team's best was scored on the same patients, so this ranking may lack a team, even the best: see the other groups.")
+	}
 	others := []string{"accuracy", "balanced_accuracy", "macro_f1"}
 	if !target.IsOneLabel(b.Tables()) {
 		others = briefNames(b.Tables())

@@ -164,6 +164,9 @@ func TestARowSaysWhatItLacksAndTheResultLacksNothing(t *testing.T) {
 	if rows := m.get("/challenges/flu", http.StatusOK).rows(); len(rows) != 3 || strings.Contains(fmt.Sprint(rows), "lacks") {
 		t.Errorf("the result's rows are %q", rows)
 	}
+	m.omits("/challenges/flu", "may lack a team")
+	lt.Forge(m.Consortium, "epochs/flu/test", func(e *wire.Epochs) { e.Behind = 1 })
+	m.says("/challenges/flu", http.StatusOK, "may lack a team")
 }
 
 // F271

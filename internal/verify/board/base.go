@@ -24,6 +24,8 @@ type Base struct {
 	Tolerance uint64 `json:"tolerance"`
 	// IsResult means that the challenge has closed, and that nothing more will be scored for its ranking.
 	IsResult bool `json:"is_result"`
+	// MayLackTeams marks a result that came before every team's best could be scored for it.
+	MayLackTeams bool `json:"may_lack_teams,omitempty"`
 
 	named *wire.Base
 	panel *wire.Panel
@@ -44,7 +46,7 @@ func BaseOf(v *state.View, challenge string) (Base, error) {
 
 func newBase(panel *wire.Panel, epochs *wire.Epochs) Base {
 	named := epochs.Ranked
-	b := Base{Epoch: named.Epoch, Tolerance: named.Tolerance, IsResult: epochs.Result, named: named, panel: panel}
+	b := Base{Epoch: named.Epoch, Tolerance: named.Tolerance, IsResult: epochs.Result, MayLackTeams: epochs.Result && epochs.Behind > 0, named: named, panel: panel}
 	for _, seat := range named.Seats {
 		b.Hospitals, b.Records = append(b.Hospitals, panel.Seats[seat].Hospital), b.Records+panel.Seats[seat].Records
 	}
@@ -53,7 +55,7 @@ func newBase(panel *wire.Panel, epochs *wire.Epochs) Base {
 
 // Equal reports whether two bases are the same.
 func (b Base) Equal(other Base) bool {
-	return proto.Equal(b.named, other.named) && b.IsResult == other.IsResult && len(b.panel.GetSeats()) == len(other.panel.GetSeats())
+	return proto.Equal(b.named, other.named) && b.IsResult == other.IsResult && b.MayLackTeams == other.MayLackTeams && len(b.panel.GetSeats()) == len(other.panel.GetSeats())
 }
 
 // seatsOf relies on a score naming its hospitals in the order of their seats.

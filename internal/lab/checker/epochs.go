@@ -134,8 +134,18 @@ func (q *inquiry) mayGoOut(p *Panel, t *wire.Tally, base *wire.Base, spells []Fa
 	return p.ranks(base, t) || !q.Schedule.knownFrom(saved.Add(-returnTime)) ||
 		(2*len(t.Seal.Cohort) >= len(base.Seats) && 2*covered >= p.records(base.Seats) && 10*covered >= 9*p.records(healthy)) ||
 		slices.ContainsFunc(spells, func(f Fault) bool {
-			return f.overlaps(saved, sealed) && (sealed.Sub(f.From) >= min(p.stall(), time.Minute)*5/6 || (f.Do.IsLie() && f.Do != workload.Stall))
+			return f.overlaps(saved, sealed) && (sealed.Sub(f.From) >= p.returnWait() || wasAwaitedInVain(p, f, spells) || (f.Do.IsLie() && f.Do != workload.Stall))
 		})
+}
+
+func (p *Panel) returnWait() time.Duration { return min(p.stall(), time.Minute) * 5 / 6 }
+
+// wasAwaitedInVain reports whether an absence follows, by steps of under ten stall times, one of the same hospital that outlasted the wait.
+func wasAwaitedInVain(p *Panel, f Fault, spells []Fault) bool {
+	return slices.ContainsFunc(spells, func(before Fault) bool {
+		return before.Node == f.Node && before.From.Before(f.From) && before.To.Add(10*p.stall()).After(f.From) &&
+			(before.To.Sub(before.From) >= p.returnWait() || wasAwaitedInVain(p, before, spells))
+	})
 }
 
 // talliesBySubmission returns each submission's first tally and then its others, by the number of the first.

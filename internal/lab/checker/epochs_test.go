@@ -65,6 +65,16 @@ func TestEpochs(t *testing.T) {
 			s.fault("h0", workload.Kill, 5, 62)
 			s.rescoreAt(63, s.score(58, 59, 60, rest), everyone)
 		}},
+		"one for a hospital that was waited for in vain": {play: func(s *scene) {
+			s.fault("h0", workload.Kill, 5, 62)
+			s.fault("h0", workload.Kill, 120, 130)
+			s.rescoreAt(131, s.score(124, 125, 126, rest), everyone)
+		}},
+		"and for another": {func(s *scene) {
+			s.fault("h1", workload.Kill, 5, 62)
+			s.fault("h0", workload.Kill, 120, 130)
+			s.rescoreAt(131, s.score(124, 125, 126, rest), everyone)
+		}, []Promise{NarrowIsLastResort}},
 		"a second score given up": {func(s *scene) {
 			s.fault("h0", workload.Kill, 5, 62)
 			first := s.score(58, 59, 60, rest)

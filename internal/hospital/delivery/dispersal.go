@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -50,37 +51,46 @@ func (d *delivery) plan() parcel {
 	if starved > faulty {
 		within = starvedTime
 	}
-	room := d.uplink.room(within) / members
-	if d.isSparing {
-		room = 0
+	room, backlog := d.uplink.room(within)
+	forEach := room / members
+	if d.isSparing || backlog > hopTime { // so that whole copies leave no standing queue for commitments to wait in
+		forEach = 0
 	}
-	fits := len(report) <= room || (crowded > faulty && len(report)*members <= fragments.CrowdedWholeBytes)
-	if !fits && d.code != nil && d.code.Suits(len(report)) && reached >= d.code.Needed() && d.coded.Take("", len(report)) == 0 {
-		d.dispersal = d.newDispersal()
-		return d.codedParcel()
+	// Roots are nearly as long as the report. They spare a starved member more than fragments cost it, so they then go in those if need be.
+	inCopies := 2*len(report) <= forEach
+	inFragments := !inCopies && starved > faulty && !d.isSparing && 3*len(report) <= room
+	goesWhole := inCopies || (len(report) <= forEach && !inFragments) || (crowded > faulty && len(report)*members <= fragments.CrowdedWholeBytes)
+	if !goesWhole && d.code != nil && d.code.Suits(len(report)) && reached >= d.code.Needed() {
+		var roots []byte
+		if inFragments {
+			roots = rootsOf(report)
+		}
+		if d.coded.Take("", len(report)+len(roots)) == 0 {
+			d.dispersal = d.newDispersal(roots)
+			return d.codedParcel()
+		}
 	}
 	p.request = &wire.Request{Is: p.request.Is}
-	// Roots are nearly as long as the report. They must not take a slot more, since members have far less room for long requests.
-	if 2*len(report) <= room && len(report) < wire.SlotBytes {
-		if roots := rootsOf(report); len(report)+len(roots)+requestOverhead < wire.SlotBytes {
-			p.request.Roots = roots
-		}
+	if inCopies {
+		p.request.Roots = rootsOf(report)
 	}
 	p.trial = d.newTrial(len(report)+len(p.request.Roots), within)
 	return p
 }
 
-// requestOverhead is more than a request adds to its report and roots.
-const requestOverhead = 32
-
-// rootsOf returns nil for what is no report.
+// rootsOf returns as many of a report's roots as fit beside it in one slot, since members have far less room for long requests.
 func rootsOf(blob []byte) []byte {
-	const signedPayload = 2 // a field number
+	const signedPayload, requestOverhead = 2, 32 // a field number, and more bytes than a request adds
+	most := wire.SlotBytes - requestOverhead - len(blob)
+	if most < len(blob)/4 {
+		return nil
+	}
 	report, err := wire.DecodeInPlace[wire.Report](protofield.First(blob, signedPayload).Contents)
 	if err != nil {
 		return nil
 	}
-	return proving.Roots(report)
+	roots := proving.Roots(report)
+	return roots[:min(len(roots), most)]
 }
 
 // newTrial is for a report of which each member is to be sent so many bytes.
@@ -90,9 +100,10 @@ func (e *exchange) newTrial(bytes int, within time.Duration) *trial {
 	return &trial{uplink: &e.uplink, leave: leave, bytes: bytes * identity.Quorum(members), within: within, lacking: identity.Quorum(members)}
 }
 
-func (e *exchange) newDispersal() *dispersal {
+func (e *exchange) newDispersal(roots []byte) *dispersal {
 	p := e.parcel
-	coded, fragments := e.code.Cut(p.request.GetReport())
+	coded, fragments := e.code.Cut(append(slices.Clip(p.request.GetReport()), roots...))
+	coded.RootsBytes = uint32(len(roots))
 	trial := e.newTrial(len(fragments[0]), 0)
 	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: e.code.Needed(), faulty: identity.Faulty(len(e.routes))}
 	d.start = sync.OnceFunc(func() {

@@ -163,7 +163,7 @@ func TestWholeCopiesMayTakeLongerOnlyIfAnHonestMemberIsStarved(t *testing.T) {
 		starved    int
 		rate       float64
 		whole, has bool // and roots
-	}{{3, 12e5, false, false}, {4, 12e5, true, false}, {4, 24e5, true, true}, {0, 6e6, true, false}, {0, 12e6, true, true}} {
+	}{{3, 12e5, false, false}, {4, 2e5, false, false}, {4, 12e5, false, true}, {4, 24e5, true, true}, {0, 6e6, true, false}, {0, 12e6, true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			b := broadcasterTo(t, slices.Repeat([]call{acknowledge}, members)...)
 			b.present().code, b.coded, b.uplink.rate = fragments.CodeFor(members), fair.NewRates(1e6, 1e6), c.rate
@@ -172,7 +172,7 @@ func TestWholeCopiesMayTakeLongerOnlyIfAnHonestMemberIsStarved(t *testing.T) {
 			}
 			synctest.Wait()
 			d := &delivery{exchange: b.newExchange(t.Context(), 1, &wire.Request{Is: &wire.Request_Report{Report: report}}, nil)}
-			if first := d.plan().request; (first.GetReport() != nil) != c.whole || (first.Roots != nil) != c.has {
+			if first := d.plan().request; (first.GetReport() != nil) != c.whole || (first.Roots != nil || first.GetCodedReport().GetRootsBytes() > 0) != c.has {
 				t.Errorf("%+v: it sends %d bytes of the report, and %d of roots", c, len(first.GetReport()), len(first.Roots))
 			}
 			b.isSparing = true

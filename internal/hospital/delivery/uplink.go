@@ -40,16 +40,12 @@ func (u *uplink) rateNow() float64 {
 	return u.rate
 }
 
-// room returns how many bytes the line can carry within some time, after those that it has been given.
-// It has none while those take over hopTime, so whole copies leave no standing queue for commitments to wait in.
-func (u *uplink) room(within time.Duration) int {
+// room returns how many bytes the line can carry within some time, after those that it has been given, and how long those take.
+func (u *uplink) room(within time.Duration) (bytes int, backlog time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	backlog := max(time.Until(u.freeAt), 0)
-	if backlog > hopTime {
-		return 0
-	}
-	return int(u.rateNow() * (within - backlog).Seconds())
+	backlog = max(time.Until(u.freeAt), 0)
+	return int(u.rateNow() * (within - backlog).Seconds()), backlog
 }
 
 // carry notes that so many bytes are about to leave, and reports whether they are to be timed.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -41,6 +42,7 @@ func (in *intake) assemble(ctx context.Context, from *sender, request *wire.Requ
 	defer steps.Time("assemble")()
 	// Nothing is charged for the request meanwhile, so it must keep no unknown fields, which can have any size.
 	coded := &wire.CodedReport{ReportBytes: request.GetCodedReport().ReportBytes, Hashes: request.GetCodedReport().Hashes}
+	rootsBytes := min(request.GetCodedReport().RootsBytes, coded.ReportBytes)
 	request.Reset()
 	if err := in.fragments.Await(ctx, from.name, coded); err != nil {
 		return nil, err
@@ -53,6 +55,9 @@ func (in *intake) assemble(ctx context.Context, from *sender, request *wire.Requ
 	if err != nil {
 		leaveBay()
 		return nil, err
+	}
+	if end := coded.ReportBytes - rootsBytes; rootsBytes > 0 {
+		report, request.Roots = slices.Clone(report[:end]), report[end:] // a copy, since the report outlives its roots
 	}
 	request.Is = &wire.Request_Report{Report: report}
 	return func() {

@@ -1,5 +1,7 @@
 # Reports in fragments
 
+> **Superseded in part.** A hospital now [sends reports whole](2027-01-10-one-stream-to-each-member.md) as far as its line has room.
+
 ## The problem
 
 A hospital sent each report to twelve members. The largest sent about 1 MB a score, which all but fills 10 Mbit/s at one score a second.

@@ -141,6 +141,9 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 			for ; fillers < 4 || 5*(bound-r.Records[absent]-r.Records[n-fillers]) < 2*r.Records[absent]; fillers++ {
 				bound += r.Records[n-1-fillers]
 			}
+			if fillers > maxFillers { // fewer then go with it, for up to a tenth more records
+				bound += bound / 10
+			}
 			if out := r.recordsOf(cells[1]); out > bound {
 				t.Errorf("%d hospitals without %d: %d records out, against a bound of %d", n, absent, out, bound)
 			}

@@ -32,7 +32,7 @@ The second old run met a busy machine. The other pairs give a member 5% and 13%,
 In the simulation that guards it, 50 Mbit/s at 11.7 scores a second sends a quarter of its reports whole, and the last copy of each arrives within 133 ms, or 300 while members are starved. With roots added, one report in a thousand took longer than that. Fragments cost a hop and up to 25 ms instead.
 No real line of that width has been run at that rate. On 24 machines 87% of reports went whole, so most scores still wait for some fragments' hop.
 
-Starved members make every line seem narrow. With AVX2 alone about a third of their reports came in fragments and without roots, and square roots were 12% of their time. Those fragments now carry the roots. That was not timed.
+Starved members make every line seem narrow. With AVX2 alone about a third of their reports came in fragments and without roots, and square roots were 12% of their time. Those fragments now carry the roots. Their gain was not timed. On lines of 10 Mbit/s the largest hospital then sent 0.17 MB a score, and a member 4.0.
 
 **A leak, caught in review.** The line was first charged when a report was planned. One that a withdrawal then stopped would have shown in how the next travelled.
 

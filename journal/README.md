@@ -251,3 +251,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-two-ends-of-a-score](2027-01-10-the-two-ends-of-a-score.md) | what a score takes by each way of asking, where reads wait, and what a hospital does beside its proof |
 | [among-members](2027-01-10-among-members.md) | what a block and a score cost among members, what was cut, and the ceiling of letting four check inference |
 | [one-stream-to-each-member](2027-01-10-one-stream-to-each-member.md) | when reports go whole and with their roots, what moving duties onto the stream gained, and why the window and the slack stay |
+| [terms-that-rank](2027-01-10-terms-that-rank.md) | how the template chooses terms for the records, and its forecast of Kendall's τ against real runs |

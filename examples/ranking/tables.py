@@ -109,6 +109,15 @@ def flchain(kind: str = "class") -> Table:
     return split(kind, x.assign(sex=study.fac_sex.astype(str)), made_up_sites(len(x)), 2000, **truths[kind])
 
 
+def dialysis() -> Table:
+    """Death within a year of starting dialysis."""
+    register = SurvLoader().load_dataset(ds_name="Dialysis")["df"]
+    register = register[(register.event == 1) | (register.time >= 12)]
+    x = pd.DataFrame({"age": register.num_age, "begin": register.num_begin, "cause": register.fac_disease.astype(str)})
+    died = (register.event == 1) & (register.time <= 12)
+    return split("class", x, made_up_sites(len(x)), 1000, y=died.astype(int))
+
+
 TABLES: dict[str, Callable[[], Table]] = {
     "support": support,
     "vietnam": vietnam,
@@ -116,6 +125,7 @@ TABLES: dict[str, Callable[[], Table]] = {
     "clinics-sites": partial(clinics, real_sites=True),
     "rand": rand,
     "flchain": flchain,
+    "dialysis": dialysis,
     "support-time": partial(support, "time"),
     "flchain-time": partial(flchain, "time"),
     "vietnam-classes": partial(vietnam, "classes"),

@@ -214,6 +214,46 @@ func TestNoKindOfRequestCountsAfterItWasRefused(t *testing.T) {
 	}
 }
 
+// A call begins with the first number, and the ledger gives most of its refusals before it looks at that.
+func TestARefusalVoidsWhatAnEarlierCallSignedWithALaterNumber(t *testing.T) {
+	t.Parallel()
+	honest := withholdingOn(sepsis())
+	send := sending(honest.c, "ada", "model")
+	refused := func() {
+		if err := send(t.Context(), answeredBy(t, honest.c, nil, notOpen{honest})); wire.ReasonOf(err) != wire.Reason_REASON_NOT_OPEN {
+			t.Fatalf("the caller is told: %v", err)
+		}
+	}
+	refused()
+	briefly, giveUp := context.WithCancel(t.Context())
+	cutOff := honest.with(func() error { giveUp(); return errors.New("cut off") })
+	if err := send(briefly, answeredBy(t, honest.c, nil, inSequence{cutOff})); !errors.Is(err, client.ErrNoAnswer) {
+		t.Fatalf("the second call gave %v", err)
+	}
+	refused()
+	if cutOff.release() > 0 {
+		t.Error("it was refused, and then saved")
+	}
+}
+
+// notOpen refuses a submission whatever day it names.
+type notOpen struct{ *withholding }
+
+func (notOpen) Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error) {
+	return nil, link.Send(wire.Refuse(wire.Reason_REASON_NOT_OPEN, "not now"))
+}
+
+// inSequence keeps only those submissions that the ledger would take.
+type inSequence struct{ *withholding }
+
+func (s inSequence) Submit(ctx context.Context, sent *wire.SubmitRequest) (_ *wire.StateProof, err error) {
+	s.alone(func() { _, err = s.c.View().CheckSubmission(sent.Submission) })
+	if err != nil {
+		return nil, link.Send(err)
+	}
+	return s.withholding.Submit(ctx, sent)
+}
+
 func TestAStrangersSubmissionStaysRefusedOnceItIsInvited(t *testing.T) {
 	t.Parallel()
 	w := withholdingOn(sepsis()).with(func() error { return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "unknown team") })

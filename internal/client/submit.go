@@ -219,10 +219,15 @@ func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submis
 
 // abandon makes a submission void and returns its refusal, unless it has been saved meanwhile.
 func (p *place) abandon(ctx context.Context, id []byte, refusal error) (*Status, error) {
-	if !p.canCount() {
+	// A call's first number may be an old one, and an earlier call may have signed the present one.
+	present, err := p.client.nextPlace(ctx, p.author, p.subject, lookUp)
+	if err != nil {
+		return nil, unsettled(refusal, err)
+	}
+	if !p.canCount() && !present.canCount() {
 		return nil, refusal
 	}
-	if err := p.useUp(ctx); err != nil {
+	if err := present.useUp(ctx); err != nil {
 		return nil, unsettled(refusal, err)
 	}
 	status, err := p.client.Status(ctx, id)

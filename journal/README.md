@@ -243,6 +243,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [one-hospital-is-no-cover](2027-01-10-one-hospital-is-no-cover.md) | the limit of 75% against a hospital that subtracts its own results, and what becomes of challenges that are running |
 | [the-leaks-checked](2027-01-10-the-leaks-checked.md) | an independent test of the limit of 75%, the page, withdrawals and rejoining, and what a migration still shows |
 | [one-set-of-rules](2027-01-10-one-set-of-rules.md) | why old rules are never run, what the one migration must do, and how submissions before a final are ordered |
+| [epochs](2027-01-10-epochs.md) | why a board ranks on one base for each epoch, what that gives in a half-year, why 146 scores covered seven hospitals, and which promises got weaker |
 | [patience](2027-01-10-patience.md) | why a score makes no patch, a hospital is gone after six hours, and first scores leave the spare budget |
 | [upgrading-without-old-rules](2027-01-10-upgrading-without-old-rules.md) | how members that were killed at different heights agree on a base, and how long scoring pauses |
 | [the-upgrade-checked](2027-01-10-the-upgrade-checked.md) | what an independent test of upgrades from each released version ran, found and did not try |

@@ -35,3 +35,5 @@ With this fix and S215, `mixed` passed 300 fresh seeds. The simulation failed on
 An independent attempt on real nodes had 17 second scores that tie, with noise, on shared records, with members killed, and with a second revocation while they collected. Each was ranked with the later scores, and every receipt and the audit passed.
 On the rules alone, 562 random runs with a revocation and up to three outages had 941 such ties, and left no score apart.
 It found the changed tests as strict but for the tie, and saw the board's test and D9 catch a second score over fewer records. The audit's tests of second scores passed without its check of that, so one now has that case.
+
+That rule and its test have since given way to [epochs](../2027-01-10-epochs.md).

@@ -1,6 +1,6 @@
 # S4: second scores filled the queue, blocked each other, stalled an honest hospital, or were dropped
 
-**Status:** a [limit of the design](../../docs/limits.md), with no marked test. One hospital that claims an overrun on a team's second score keeps that team ranked apart until members revoke the hospital.
+**Status:** a [limit of the design](../../docs/limits.md), with no marked test. One hospital that claims an overrun on the second score of an unproved model keeps that model unranked. The rules and tests below have since given way to [epochs](../2027-01-10-epochs.md).
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 

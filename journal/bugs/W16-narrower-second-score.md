@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 A hostile reading found a second score that was no wider than the first on shared records: see [S32](S32-second-scores-on-shared-records.md).
+
+That rule and its test have since given way to [epochs](../2027-01-10-epochs.md).

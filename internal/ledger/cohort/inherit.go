@@ -12,6 +12,7 @@ import (
 // To join one to another cell, or to leave it out, would still let a model's new score be subtracted from its old one.
 // So they are excluded from all further sums, with as few other hospitals as make what any old sum has of the excluded safe by itself.
 // New sums then have none of those, and the difference from an old sum is two safe parts that do not overlap.
+// Whoever the old sums tie to an exposed hospital is excluded too, or a new sum could take away what cover that one has left.
 
 // A Measure is the whole sets of records or one subgroup of them, and the different sums that have counted it.
 type Measure struct {
@@ -45,9 +46,10 @@ type Inheritance struct {
 // Inherit takes measures of which the first is the whole sets, with every sum.
 func (r Rule) Inherit(h History, measures []Measure) (in Inheritance) {
 	h = r.asSummed(h, measures[0].Sums)
-	exposed := make([][]int, len(measures))
+	exposed, isTied := make([][]int, len(measures)), r.mark()
 	for i, m := range measures {
 		exposed[i] = m.exposedBy(m.Sums...)
+		isTied.put(dominance.TiedTo(m.Sums, exposed[i], len(m.Sizes)), true)
 	}
 	in.Exposed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(exposed...))))
 
@@ -64,6 +66,7 @@ func (r Rule) Inherit(h History, measures []Measure) (in Inheritance) {
 	if len(cut.Cells) > 0 && r.Keeps(cut, measures) {
 		pieces = append(pieces, slices.Concat(cut.Cells...))
 	}
+	pieces = slices.DeleteFunc(pieces, isTied.meets)
 	slices.SortStableFunc(pieces, func(a, b []int) int { return cmp.Compare(r.recordsOf(b), r.recordsOf(a)) })
 
 	// To exclude everyone is safe. The largest pieces are let back first, and many at once where that is safe too.

@@ -28,10 +28,10 @@ func TestSumsOnAnInheritedHistoryExposeNothingMore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("draws thousands of panels")
 	}
-	// Six panels go on for ten that end, and it takes this many draws to tell that from five.
+	// For a hundred panels that end, 56 go on, and it takes this many draws to tell that from 50.
 	checks := flag.Lookup("rapid.checks").Value
 	defer checks.Set(checks.String())
-	if err := checks.Set("6000"); err != nil {
+	if err := checks.Set("15000"); err != nil {
 		t.Fatal(err)
 	}
 	var goneOn, ended int
@@ -91,5 +91,15 @@ func TestNoLaterSumSharpensAnOldOneThatWasOverTheLimit(t *testing.T) {
 	history := History{Cells: [][]int{everyone[:5], everyone[5:]}}
 	if in := r.Inherit(history, measuresOf(r, [][]int{everyone, everyone[:5]})); len(in.Cells) > 0 {
 		t.Errorf("sums go on over %v", in.Cells)
+	}
+}
+
+// The first hospital has 77% of what the second sees of the first sum. A new sum over the third cell would give the second from the other old sum, and then nearly all of it.
+func TestNoLaterSumSharpensWhatTwoOldOnesShow(t *testing.T) {
+	r, everyone := Rule{K: 5, Records: slices.Concat([]uint64{10_000, 10_000, 10, 10, 10}, slices.Repeat([]uint64{600}, 15))}, upTo(20)
+	history := History{Cells: [][]int{everyone[:5], everyone[5:10], everyone[10:15], everyone[15:]}}
+	in := r.Inherit(history, measuresOf(r, [][]int{everyone[:10], everyone[5:15], everyone[15:]}))
+	if !slices.Equal(in.Excluded, everyone[:15]) || len(in.Cells) != 1 {
+		t.Errorf("%v are excluded, and sums go on over %v", in.Excluded, in.Cells)
 	}
 }

@@ -31,6 +31,15 @@ func FindForOutsiders[H int | uint32, Sum ~[]H](sums []Sum, least, most []uint64
 	})
 }
 
+// TiedTo returns those, of so many hospitals, that the sums tie to some who are in them. No sum over any of the others could show more of those, whatever their sizes.
+func TiedTo(sums [][]int, some []int, hospitals int) []int {
+	s := newSpan(sums, make([]uint64, hospitals))
+	for _, h := range some {
+		s.partWith(s.classOf[h])
+	}
+	return those[int](s, func(h int) bool { return s.parts[s.classOf[h]].rows != nil })
+}
+
 func those[H int | uint32](s *span, isOver func(h int) bool) (hospitals []H) {
 	for h, c := range s.classOf {
 		if s.isSummed[c] && isOver(h) {

@@ -124,12 +124,12 @@ func (s *step) reviewBase(name string) {
 func (s *step) mayWiden(name string) bool {
 	epochs, teams := state.Epochs.Must(s.View, name), uint64(len(state.Turns.Edit(s.View, name).Teams))
 	if epochs.Ranked.Epoch != epochs.Current.Epoch { // unless it never will, or nothing has been scored on its patch, which can then be saved
-		return s.fund(name) == 0 || state.Panels.Must(s.View, name).UnusedPatches > 0
+		return s.fund(name, true) == 0 || state.Panels.Must(s.View, name).UnusedPatches > 0
 	}
 	if !state.Challenges.Must(s.View, form.ChallengeOf(name)).Closed {
 		teams *= 2
 	}
-	return s.fund(name) >= teams
+	return s.fund(name, true) >= teams
 }
 
 func (v *View) toleranceOf(name string, seats []uint32) uint64 {
@@ -189,8 +189,11 @@ func (s *step) reviewBoard(name string) {
 	}
 	isOver := turns.Untried == 0 && state.Challenges.Must(s.View, form.ChallengeOf(name)).Closed && !s.hasScoresToCome(name) &&
 		(len(turns.Queue) == 0 || s.widestCohort(name) != nil) // new hospitals may yet enrol for those
-	behind := len(turns.Behind)
-	if len(epochs.Current.Seats) > 0 && (100*behind <= mostBehindPercent*len(turns.Teams) || behind < len(turns.Ahead)) {
+	behind, mayLag := len(turns.Behind), mostBehindPercent*len(turns.Teams)/100
+	if s.decidesResult(name) && epochs.Ranked.Tolerance == 0 { // the fund may never pay for those, and this base can give the result
+		mayLag = 0
+	}
+	if len(epochs.Current.Seats) > 0 && (behind <= mayLag || behind < len(turns.Ahead)) {
 		epochs.Ranked, turns.Ahead = epochs.Current, nil
 	}
 	if turns.CouldWiden && s.mayWiden(name) {

@@ -121,6 +121,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	panel.Seats = append(panel.Seats, &wire.Seat{Hospital: name, Records: e.Records, Subgroups: e.Subgroups})
 	hospital.Duties = append(hospital.Duties, &wire.Duty{Panel: enrol.Panel, Seat: e.Seat})
 	if s.isFinal(enrol.Panel) {
+		s.noteFirstSeats(enrol.Panel)
 		for _, t := range s.unsealed(s.finalOn(enrol.Panel)) {
 			s.ask(t)
 		}

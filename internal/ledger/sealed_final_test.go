@@ -268,3 +268,34 @@ func TestASealedFinalEndsWithinItsBudgetOnAnySchedule(t *testing.T) {
 		wantCleanAudit(t, c)
 	}
 }
+
+// With no leaderboard there are no cells before the seal, so the hospitals of the opening stand for the first.
+func TestALatecomerCannotKeepATeamOutOfASealedFinal(t *testing.T) {
+	c := lt.New(4)
+	spec := sealedSpec(c, "sepsis", 0)
+	c.Launch(spec, equalSets(5, 100), "ada", "bob")
+	c.Pass(c.HospitalMotion("h5"))
+	c.Accept(c.Enrol("h5", "sepsis", 100, 0))
+	approvingNobody := func(hospital string) []byte {
+		return c.Entry(hospital, &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{Panel: form.TestPanel("sepsis"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}}})
+	}
+	refusalOf := func(team string) error {
+		_, err := c.View().CheckSubmission(c.Submission(team, "sepsis", "1", ledger.Day(c.At.TimeMs)))
+		return err
+	}
+	c.Accept(approvingNobody("h5"))
+	if err := refusalOf("ada"); err != nil {
+		t.Fatal(err)
+	}
+	c.Save("ada", "sepsis", "1")
+	c.Accept(approvingNobody("h0"))
+	if err := refusalOf("bob"); wire.ReasonOf(err) != wire.Reason_REASON_NOT_ALLOWED {
+		t.Errorf("without the approval of a hospital of the opening, a team is told: %v", err)
+	}
+	finalist := closeOf(c, spec)[0]
+	for hospital, want := range map[string]bool{"h0": true, "h5": false} {
+		if owes := slices.Contains(ledger.DutyOn(lt.Must(c.View().Hospital(hospital)), form.TestPanel("sepsis")).Owed, finalist); owes != want {
+			t.Errorf("that %s owes the finalist is %v", hospital, owes)
+		}
+	}
+}

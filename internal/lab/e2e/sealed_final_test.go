@@ -264,5 +264,9 @@ func TestASealedFinalFollowsABoardOfFewScores(t *testing.T) {
 	if !slices.ContainsFunc(ranked, func(r board.Ranked) bool { return r.Entered == entered.Tally && r.Bins.Len() == 16 }) {
 		t.Errorf("the finalists are submissions %d and %d", ranked[0].Entered, ranked[1].Entered)
 	}
+	// One that the board has scored names its finalist, and keeps its own receipt.
+	c.expect("it is in the final, as number 5", "status", "3")
+	c.expect("submission 3 (", "receipt", "3")
+	c.expect("submission 1 (", "status", "1", "--wait")
 	c.audit()
 }

@@ -62,7 +62,9 @@ func sealedFinalUnderFaults(t *testing.T, hasBoard bool) {
 		work.Go(func() { told[i].rush(c, rand.New(rand.NewPCG(*finalSeed, uint64(i))), cl, team, k, bins, 100*i) })
 	}
 	work.Go(func() { c.harm(teams, c.Members, closes, workload.Cheat, workload.Mislead, workload.Censor) })
-	work.Go(func() { c.harm(teams+1, c.Hospitals[:hospitals-1], closes, workload.Cheat, workload.Split, workload.Stall) })
+	work.Go(func() {
+		c.harm(teams+1, c.Hospitals[:hospitals-1], closes, workload.Cheat, workload.Split, workload.Stall)
+	})
 	leaving := lt.Must(client.New(c.Trust, c.keyOf(revoked), link.Routes{}))
 	defer leaving.Close()
 	work.Go(func() {

@@ -13,6 +13,9 @@ import (
 )
 
 func TestSealedFinalsWithEveryOtherFeature(t *testing.T) {
+	if testing.Short() {
+		t.Skip("plays dozens of worlds")
+	}
 	for name, k := range map[string]kind{
 		"plain": {}, "resizing": {resizing: true}, "refusing": {refusing: true}, "lasting": {lasting: true}, "deadlines": {deadlines: true},
 		"shared": {shared: true}, "shortlist": {shared: true, shortlist: true}, "codes": {codes: true}, "masks": {masks: true},

@@ -62,6 +62,9 @@ func TestSchedulesWithTimesAndFinals(t *testing.T) {
 }
 
 func TestSchedulesWithASealedFinal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("plays dozens of schedules")
+	}
 	for _, noBoard := range []bool{false, true} {
 		k := kind{timed: true, noisy: true, sealed: true, noBoard: noBoard}
 		playAll(t, seeds(30), k, "submissions saved only for the final", "finalists that were not the latest", "finals that left a hospital out", "seals with widened noise")

@@ -247,6 +247,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [patience](2027-01-10-patience.md) | why a score makes no patch, a hospital is gone after six hours, and first scores leave the spare budget |
 | [upgrading-without-old-rules](2027-01-10-upgrading-without-old-rules.md) | how members that were killed at different heights agree on a base, and how long scoring pauses |
 | [the-upgrade-checked](2027-01-10-the-upgrade-checked.md) | what an independent test of upgrades from each released version ran, found and did not try |
+| [the-sealed-final-checked](2027-01-10-the-sealed-final-checked.md) | what an independent test of the sealed final ran, found and did not try |
 | [a-sealed-final](2027-01-10-a-sealed-final.md) | why the test sets serve a final with no board, how every finalist gets a rank, which model counts, and where a final's time goes |
 | [the-rush-again](2027-01-10-the-rush-again.md) | where the wait goes on many machines, after streams, earlier coins and cheaper proofs |
 | [the-two-ends-of-a-score](2027-01-10-the-two-ends-of-a-score.md) | what a score takes by each way of asking, where reads wait, and what a hospital does beside its proof |

@@ -41,7 +41,8 @@ func TestAStatusSaysWhyAScoreIsNotRanked(t *testing.T) {
 		"published; it is not ranked, since the fund is spent":                           {Standing: ledger.Unranked, Unranked: "the fund is spent"},
 		"published; its model is ranked by score 7, which is over the board's hospitals": {Standing: ledger.ScoredAgain, RescoredAs: 7},
 	} {
-		if s.Stage = ledger.Published; stage(s) != want {
+		s.Stage = ledger.Published
+		if stage(s) != want {
 			t.Errorf("got %q, want %q", stage(s), want)
 		}
 	}

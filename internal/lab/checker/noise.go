@@ -79,7 +79,8 @@ func (q *inquiry) checkNoise(p *Panel) {
 	for _, t := range q.Ledger.scores() {
 		share, width := p.noiseSize(len(p.Seats))
 		for _, base := range p.basesAt(t.Saved) { // of which there are two only in the block that begins an epoch
-			if _, width = p.noiseSize(len(base.Seats)); width == t.NoiseWidth {
+			_, width = p.noiseSize(len(base.Seats))
+			if width == t.NoiseWidth {
 				break
 			}
 		}

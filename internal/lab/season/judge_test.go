@@ -97,7 +97,8 @@ func (j *judge) checkResult() {
 	}
 	first, teams := board.New(j.spec, scores, false).On(base).Groups[0], map[string]bool{}
 	for _, s := range first.Scores {
-		if teams[s.Team] = true; !slices.Equal(s.Hospitals, base.Hospitals) {
+		teams[s.Team] = true
+		if !slices.Equal(s.Hospitals, base.Hospitals) {
 			j.t.Fatalf("tally %d is in the result, and is over other patients than its base", s.Tally)
 		}
 	}

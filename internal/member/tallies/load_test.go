@@ -123,7 +123,8 @@ func TestABurstWaitsForItsFirstChecksButNotForGood(t *testing.T) {
 		t.Errorf("after ten seconds with no report, the window is %d", h.tally)
 	}
 	h.checked = 3 * h.seats
-	if h.over(1, 100, false); h.tally != narrowestWindow+1+3*growth {
+	h.over(1, 100, false)
+	if h.tally != narrowestWindow+1+3*growth {
 		t.Errorf("after three tallies' reports, the window is %d", h.tally)
 	}
 }

@@ -101,3 +101,33 @@ func TestAFollowerThatWaitsHoldsUpNoAnswerAndKeepsLittle(t *testing.T) {
 		})
 	}
 }
+
+// A follower can wait for seconds, and does so just when the line has failed. Requests are numbered afresh on the next stream.
+func TestAFeedWhoseStreamHasFailedTakesNoAnswerFromTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := broadcasterTo(t, func(ctx context.Context, request *wire.Request) error {
+			if request.GetFollow() != nil {
+				return hang(ctx, request)
+			}
+			return nil
+		})
+		resume := make(chan struct{})
+		go b.Follow(t.Context(), b.present().members[0], link.Seen{}, func(*wire.Assignment) error {
+			<-resume
+			return nil
+		})
+		synctest.Wait()
+		first := b.present().routes[0].stream.(*pipe)
+		first.answer(&wire.Answer{Assignment: new(wire.Assignment)})
+		synctest.Wait()
+		first.Close()
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, func() { close(resume) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if err := b.Ask(ctx, 1, new(wire.Request), Consent{}, func(int, *wire.Answer) (bool, error) { return true, nil }); err != nil {
+			t.Errorf("the member has answered, and the request ended with: %v", err)
+		}
+		time.Sleep(time.Second)
+	})
+}

@@ -44,8 +44,9 @@ const (
 	refusalPause = 250 * time.Millisecond
 	// maxFeeds is for each hospital, since each holds the numbers of all that it owes. It needs one, and the rest is for those that a restart has left behind.
 	maxFeeds = 8
-	// maxFollowBytes bounds a request for one, which is held in no bay.
-	maxFollowBytes = 1 << 10
+	// maxFollowBytes bounds a request for one, which is held in no bay. A hospital sends those without credit,
+	// so requests as short may take followSlots more. No report or commitment is.
+	maxFollowBytes, followSlots = 128, 4
 	// A stream that was not read for want of room may take heldUpFor to catch up. Its hospital would put the delay down to its line.
 	heldUpFor = time.Second
 )
@@ -165,7 +166,7 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			return err
 		}
 		slots := wire.Slots(size)
-		held, err := in.take(ctx, from, slots)
+		held, err := in.take(ctx, from, size)
 		if err != nil {
 			return err
 		}
@@ -298,12 +299,16 @@ func (in *intake) setAside(ctx context.Context, report *wire.Request_Report, lea
 
 // take waits for a hospital to have room, and returns the slots that it took: no more than one credit.
 // A hospital has one credit for reports and one for other requests, and it keeps the two apart itself.
-func (in *intake) take(ctx context.Context, from *sender, slots int) (int, error) {
+func (in *intake) take(ctx context.Context, from *sender, size int) (int, error) {
+	slots, spare := wire.Slots(size), 0
+	if size <= maxFollowBytes {
+		spare = followSlots
+	}
 	for {
 		in.mu.Lock()
 		credit := in.creditLocked()
 		held := min(slots, credit)
-		if from.slots+held <= 2*credit {
+		if from.slots+held <= 2*credit+spare {
 			from.slots += held
 			in.mu.Unlock()
 			intakeGauge.Add(float64(held))

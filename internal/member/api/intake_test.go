@@ -268,3 +268,45 @@ func TestAMemberTimesNoRequestThatItHasKeptWaiting(t *testing.T) {
 		}
 	})
 }
+
+// follower uses up both of its credits, as an honest hospital may, and then asks for its duties.
+type follower struct {
+	*flooder
+	follow *wire.Request
+}
+
+func (f follower) next() (int, error) {
+	size, err := f.flooder.next()
+	if f.left.Load() == 0 {
+		size = len(wire.Encode(f.follow))
+	}
+	return size, err
+}
+
+func (f follower) Receive(message any) error {
+	if f.left.Load() == 0 {
+		message.(*wire.Request).Is = f.follow.Is
+		return nil
+	}
+	return f.flooder.Receive(message)
+}
+
+func TestAHospitalWithNoCreditLeftGetsItsDuties(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		follow := &wire.Follow{Seen: &wire.Seen{Height: 1 << 60, History: wire.Hash(nil)}}
+		f := follower{&flooder{ctx: t.Context(), size: 1 << 10}, &wire.Request{Is: &wire.Request_Follow{Follow: follow}}}
+		f.left.Store(2*mostCredit + 1)
+		var isFed atomic.Bool
+		go newIntake().serve(t.Context(), "north", messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(ctx context.Context, _ *wire.Request) (*wire.Answer, error) {
+			<-ctx.Done()
+			return new(wire.Answer), nil
+		}, func(context.Context, string, *wire.Follow, func(*wire.Assignment) error) error {
+			isFed.Store(true)
+			return nil
+		})
+		time.Sleep(time.Minute)
+		if !isFed.Load() {
+			t.Error("its request is not read while the others wait, and so nor are its pings")
+		}
+	})
+}

@@ -1,5 +1,5 @@
-// Package submitter sees entries onto the ledger. It offers each to the members who are about to propose, or to all if it cannot tell,
-// and repeats the same bytes to all until a block holds them. So an outage adds no backlog.
+// Package submitter sees entries onto the ledger. It offers its member's own to those who are about to propose, if it can tell, and any other to all.
+// It repeats the same bytes to all until a block holds them. So an outage adds no backlog.
 package submitter
 
 import (
@@ -68,9 +68,9 @@ func New(key *identity.Key, consortium []byte, peers Peers, offer func([]byte) e
 	return &Submitter{key: key, consortium: consortium, peers: peers, offer: offer, Proposers: func() []uint32 { return nil }, debts: newDebts(), pending: map[[sha256.Size]byte]*Pending{}}
 }
 
-// Post signs an entry as this member, and sends it.
+// Post signs an entry as this member, and sends it to the next proposers.
 func (s *Submitter) Post(entry *wire.Entry) *Pending {
-	return s.Send(wire.Encode(s.key.SignEntry(s.consortium, entry)))
+	return s.send(wire.Encode(s.key.SignEntry(s.consortium, entry)), s.Proposers())
 }
 
 // SendNonceAhead sends the entry that the next [Submitter.OrderNonce] waits for.
@@ -107,8 +107,11 @@ func (s *Submitter) Insist(ctx context.Context, entry *wire.Entry) {
 	}()
 }
 
-// Send sends a signed entry, unless it is on its way already. It never waits for the ledger.
-func (s *Submitter) Send(entry []byte) *Pending {
+// Send sends a signed entry to all, unless it is on its way already. It never waits for the ledger.
+// A lease runs out once an honest proposer has had no sign of life, so each of those must be sent that at once.
+func (s *Submitter) Send(entry []byte) *Pending { return s.send(entry, nil) }
+
+func (s *Submitter) send(entry []byte, to []uint32) *Pending {
 	hash := sha256.Sum256(entry)
 	s.mu.Lock()
 	p, known := s.pending[hash]
@@ -118,7 +121,7 @@ func (s *Submitter) Send(entry []byte) *Pending {
 	}
 	s.mu.Unlock()
 	if !known {
-		s.spread(entry, s.Proposers())
+		s.spread(entry, to)
 	}
 	return p
 }

@@ -121,11 +121,23 @@ func TestAnEntryGoesToTheNextProposersAndIsRepeatedToAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, peers := start(t)
 		s.Proposers = func() []uint32 { return []uint32{1, 2, 3, 4} }
-		s.Send([]byte{0})
+		size := int64(len(s.Post(new(wire.Entry)).entry))
 		first := peers.bytes.Load()
 		time.Sleep(resendAfter * 7 / 4)
-		if again := peers.bytes.Load() - first; first != 4 || again != 11 {
-			t.Errorf("it goes to %d members, and then to %d", first, again)
+		if again := peers.bytes.Load() - first; first != 4*size || again != 11*size {
+			t.Errorf("it goes to %d members, and then to %d", first/size, again/size)
+		}
+	})
+}
+
+// The first of the next proposers may have chosen its entries already, and the rest be liars. A lease can run out before the repeat.
+func TestASignOfLifeGoesToEveryProposerAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := start(t)
+		s.Proposers = func() []uint32 { return []uint32{1, 2, 3, 4} }
+		s.Send([]byte{0})
+		if sent := peers.bytes.Load(); sent != 11 {
+			t.Errorf("it goes to %d members", sent)
 		}
 	})
 }

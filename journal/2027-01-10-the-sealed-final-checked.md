@@ -17,7 +17,7 @@ With no leaderboard, every answer said that the entry was saved, which one count
 The guides did not say that rehearsed sets need an `id`, said that a withdrawn challenge still scores what was saved, and said to send another model where only a choice would help. Those are corrected. These are left:
 
 - At ε = 8, with two or three finalists, AUROC and sensitivity were left out, since figures allow for 5.4 times the real noise. Brier ranked well, but a team gets little else.
-- `challenge check` assumed 20 hospitals, for which that factor is 3.3. So it forecast an accuracy that the three finalists were not shown. `expected_hospitals` is only among the template's comments.
+- `challenge check` assumed 20 hospitals, for which that factor is 3.3. So it forecast an accuracy that the three finalists were not shown. The guide now names `--hospitals`.
 - The ranking names finalists by their own numbers, so a team that sent 2 sees 6. `status` connects them.
 - `final wait` outlasts an explicit `--timeout`, as `status --wait` does. Its help says so.
 

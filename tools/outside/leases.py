@@ -27,7 +27,7 @@ def send_both(clients: Clients, team: str, promise: str, seconds: float) -> None
 @scenario
 def lapsed_leases(c: Consortium, clients: Clients, rng: random.Random) -> None:
     """Among too few hospitals for misses, one says that it works and delivers nothing, also after it restarts or loses its disk, and through a handover.
-    It mends its ways, and does it again. Last, it falls silent."""
+    It mends its ways, and does it again. Last, it falls silent twice, and only the first time may a score wait for its return."""
     c.rogues.add("h2")
     start_with_short_leases(c, clients)
     teams = iter(c.teams * 2)
@@ -44,6 +44,9 @@ def lapsed_leases(c: Consortium, clients: Clients, rng: random.Random) -> None:
         clients.load(0.4, teams=c.teams[6:], at_most=18).join()
     with c.fault("cut_off", ["h2"]):
         send_both(clients, next(teams), "104", STALL + 10)  # it waits five sixths of that for a return
+    clients.load(0.4, teams=c.teams[6:], at_most=6).join()
+    with c.fault("cut_off", ["h2"]):
+        send_both(clients, next(teams), "104", STALL - 5)
 
 
 @scenario

@@ -633,7 +633,10 @@ def second_scores(h):
         name = f"tally {score['tally']} over {len(cohort)} hospitals scores {score['rescores']} again"
         gone = {f["node"] for f in h.faults if f["began"] + GONE <= min(f["ended"], seconds(score["published"]))}
         sound = earlier and not earlier["final"] and whose(earlier) == whose(score) and earlier.get("bins") == score.get("bins") and cohorts[whose(score), cohort] == 1
-        yield sound and (cohort >= h.everyone(score) or len(h.panel(score)) > 50 or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
+        sizes = {hospital: len(table["site"]) for hospital, table in h.panel(score).items()}
+        tolerance = sum(sizes.values()) / 10 if len(sizes) > 50 else 0
+        is_near = tolerance and sum(sizes[hospital] for hospital in h.everyone(score) - cohort) <= tolerance
+        yield sound and (cohort >= h.everyone(score) or is_near or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
         before = [s for s in h.last_scores.values() if whose(s) == whose(score) and not s["final"] and s["tally"] < score["tally"]]
         was_partial = all(h.everyone(score) - revoked(h) - gone - set(s["hospitals"]) for s in before)
         if sound and not was_partial and any(score["records"] < s["records"] for s in before):
@@ -661,7 +664,8 @@ def nothing_stays_apart(h):
             # Until the close, a team draws its first second score freely. More are held to a tenth of the fund, and leave a score for each team.
             drawn = sum(bool(s.get("rescores")) + max((len(widest) * 9 // 10 - 1) / (len(s["hospitals"]) - 1) - 1, 0)  # a narrow score costs more than its share
                         for s in h.last_scores.values() if (s["challenge"], s["team"], s["final"]) == (board["challenge"], team, False))
-            if (spare < invited + 1 or drawn > spare / min(invited, 10)) and closing_time(h, board["challenge"]) > h.faults_over:
+            is_free = drawn < 1 and not on_the_base  # with a tolerance, the fund first keeps enough for the result
+            if not is_free and (spare < invited + 1 or drawn > spare / min(invited, 10)) and closing_time(h, board["challenge"]) > h.faults_over:
                 yield not all(set(s["hospitals"]) < widest for s in own), f"even the best score of {team} is still ranked apart"
                 continue
             for score in own:

@@ -105,3 +105,51 @@ func TestRecordOfEpochs(t *testing.T) {
 		}
 	}
 }
+
+// S214. The first score is over seats 0 to 4. Once seat 0 is revoked, the base is the other five.
+func TestASecondScoreMayTieWithTheFirstOnlyOnOtherHospitals(t *testing.T) {
+	c := withOutage(nil, 1)
+	c.Pass(ledgertest.RevocationMotion(c.Key(ledgertest.HospitalName(0)).Public(), nil))
+	second := finishWithout(c, 0)
+	if cohort := second.GetSeal().GetCohort(); !slices.Equal(cohort, []uint32{5, 6, 7, 8, 9}) {
+		t.Fatalf("the second score is over %v", cohort)
+	}
+	if names, findings := failed(recordWith(c, "", nil).Check()); len(names) > 0 {
+		t.Error(findings)
+	}
+	for name, change := range map[string]func(*wire.Seal){
+		"the same hospitals": func(s *wire.Seal) { s.Cohort = c.Tally(1).Seal.Cohort },
+		"fewer records":      func(s *wire.Seal) { s.Cohort, s.Reports = s.Cohort[1:], s.Reports[1:] },
+	} {
+		changed := rewriting(func(t *wire.Tally) {
+			if t.Seal != nil {
+				change(t.Seal)
+			}
+		})
+		if names, _ := failed(recordWith(c, fmt.Sprint("tally/", second.Number), changed).Check()); !slices.Contains(names, "rescoring") {
+			t.Errorf("a second score over %s has findings in %q", name, names)
+		}
+	}
+}
+
+// S625. A second score waits for the last hospital, and another is revoked meanwhile. It began on one base, and ends on the next.
+func TestASecondScoreThatWaitedForAHospitalMayLackARevokedOnesCell(t *testing.T) {
+	c := ledgertest.New(1)
+	c.Launch(c.Spec("sepsis"), []uint64{20, 20, 20, 20, 20, 10, 10, 10, 10, 10}, "ada")
+	publishWithout(c, c.Save("ada", "sepsis", "best"), 9)
+	vouch := new(wire.Vouch)
+	for seat := range uint32(9) {
+		vouch.Reports = append(vouch.Reports, ledgertest.MadeUp(2, seat, ""))
+	}
+	c.Block()
+	c.Accept(c.Vouches(c.Quorum(), vouch)...)
+	c.Pass(ledgertest.RevocationMotion(c.Key("h0").Public(), nil))
+	c.Accept(c.Working("h9"))
+	second, base := finishWithout(c, 0), ledgertest.Must(c.View().EpochsOf("sepsis")).Current
+	if cohort := second.GetSeal().GetCohort(); len(cohort) != 5 || !slices.Contains(cohort, 9) || second.Saved.Height >= base.Began.Height {
+		t.Fatalf("the second score is %v, and the base %v", second, base)
+	}
+	if names, findings := failed(recordWith(c, "", nil).Check()); len(names) > 0 {
+		t.Error(findings)
+	}
+}

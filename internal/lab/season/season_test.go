@@ -27,8 +27,8 @@ func playOut(t *testing.T, p plan) figures {
 		f, g.judge.base.GetEpoch(), len(panel.Cells), len(panel.Patches), len(g.judge.sums), g.judge.fewest, 100*float64(g.judge.spent)/float64(g.spec.Noise.Budget), g.blocks)
 	g.judge.checkAllSums()
 	g.judge.checkResult()
-	if f.victimRanked.at(1) > 6*hour+10*minute+int64(p.teams)*3*second {
-		t.Error("one hospital kept a rival's model unranked for longer than the patience, its respite, and the time that it takes to score every team again")
+	if f.victimRanked.at(1) > 6*hour {
+		t.Error("one hospital kept a rival's model unranked for longer than the patience")
 	}
 	if f.first.at(1) > g.end {
 		t.Error("a submission never got a score")

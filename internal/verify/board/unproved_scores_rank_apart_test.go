@@ -59,3 +59,16 @@ func TestAnUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplaced(t *testing.T) {
 		t.Errorf("%d scores are replaced while the wider cohort is first, and %d once the narrower is; want 2 and 0", len(wide.Replaced), len(narrow.Replaced))
 	}
 }
+
+// F780: the same scores are of version 2. Neither they nor a later version's score change which are ranked.
+func TestAnOlderUnprovedScoreOverTheFirstGroupsHospitalsIsNotReplacedAfterAnUpgrade(t *testing.T) {
+	scores := []*score.Score{overHospitals(1, 0, true, "a"), overHospitals(2, 0, false, "a"), overHospitals(3, 1, true, "a", "b"), overHospitals(4, 2, false, "a", "b")}
+	for _, s := range scores {
+		s.FiguresVersion = 2
+	}
+	old := rankedOn(baseOver(0, "a"), scores...)
+	upgraded := old.With(old.spec, []*score.Score{overHospitals(5, 0, false, "a")})
+	if len(old.Replaced) != 0 || len(upgraded.Replaced) != 0 {
+		t.Errorf("the board is %s before the upgrade, and %s after it", places(old), places(upgraded))
+	}
+}

@@ -11,7 +11,7 @@ As F730, but the outage came under version 2 and the revocation after the upgrad
 That fix asked whether the score is of version 3, while the choice of the first group asks whether any on the board is.
 
 ## Fix
-Both ask the latter. A board that has only older scores stays as it was.
+Both ask the latter. A board that has only older scores stays as it was. Since epochs, such a score is ranked whatever its version.
 
 ## Cost
 A board with replaced scores is ranked anew once, at its first score of version 3.

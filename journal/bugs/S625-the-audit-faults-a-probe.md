@@ -13,4 +13,4 @@ On a panel that cannot sum everyone, the audit takes the cohort of a second scor
 To excuse every best on such a panel was tried first, and let a doctored ledger pass.
 
 ## Tests
-`audit.TestASecondScoreThatWaitedForAGoneHospitalMayLackARevokedOnesCell` failed before.
+`audit.TestASecondScoreThatWaitedForAGoneHospitalMayLackARevokedOnesCell` failed before. Epochs replaced those rules, and it is now `audit.TestASecondScoreThatWaitedForAHospitalMayLackARevokedOnesCell`.

@@ -140,9 +140,9 @@ func (v *View) toleranceOf(name string, seats []uint32) uint64 {
 	return recordsOf(panel, seats) * tolerancePercent / 100
 }
 
-// fixBase follows a change of a panel's cells that may have left its base no cohort. It names one with no patch and no tolerance,
+// fixBase follows a change of a panel's cells that may have left its base no cohort. It names one with no patch,
 // which has no seats if the hospitals make none.
-func (s *step) fixBase(name string) {
+func (s *step) fixBase(name string, mayTolerate bool) {
 	c := s.cohortsOn(name)
 	seats, history := c.widest(remaining(c.panel, celled(c.panel)))
 	if seats == nil {
@@ -150,7 +150,11 @@ func (s *step) fixBase(name string) {
 	}
 	c.remember(history)
 	if base := s.baseOf(name); base == nil || !slices.Equal(seats, base.Seats) {
-		s.nameBase(name, seats, 0)
+		var tolerance uint64
+		if mayTolerate {
+			tolerance = s.toleranceOf(name, seats)
+		}
+		s.nameBase(name, seats, tolerance)
 	}
 }
 
@@ -202,14 +206,17 @@ func (s *step) reviewBoard(name string) {
 	epochs.Result = isOver && !slices.Contains(s.agenda.Searching, name) && (epochs.Ranked.Tolerance == 0 || !s.decidesResult(name))
 }
 
-// hasScoresToCome leaves out a first score on which hospitals have claims, with which a team could keep a result open.
+// hasScoresToCome leaves out a first score that hospitals' claims hold from its seal, with which a team could keep a result open.
 // If that is ever published, it opens the result again.
 func (s *step) hasScoresToCome(name string) bool {
 	return slices.ContainsFunc(slices.Concat(s.agenda.Decrypting, s.agenda.Collecting), func(number uint64) bool {
 		t := state.Tallies.Must(s.View, state.NumberID(number))
-		return t.Panel == name && (t.Rescores != 0 || t.Seal != nil || len(state.Progresses.Edit(s.View, state.NumberID(number)).Overran) == 0)
+		return t.Panel == name && (t.Rescores != 0 || t.Seal != nil || !isHeldByClaims(state.Progresses.Edit(s.View, state.NumberID(number))))
 	})
 }
+
+// isHeldByClaims is false while a tally only waits out their lease. One hospital could otherwise bring on a result without a rival's last model.
+func isHeldByClaims(progress *wire.Progress) bool { return progress.Held && len(progress.Overran) > 0 }
 
 // noteClose follows a challenge's close or withdrawal, which adds the scores that teams have left unused to its fund.
 func (s *step) noteClose(challenge string) {

@@ -128,3 +128,43 @@ func TestAClosedBoardLeavesNoTeamBehind(t *testing.T) {
 		t.Errorf("once it has its score, the board is at %v", epochs)
 	}
 }
+
+// The base changes twice before the members have stated the old scores' merits, and only then are teams held against it.
+func TestABestIsCarriedFromABaseThatCameAndWentDuringAMigration(t *testing.T) {
+	s := &stage{Consortium: lt.Stored(2, "open").Migrate()}
+	enrolMore(s.Consortium, 10, 15, 20)
+	best := s.scoreAmong("ada", firstSeats(15)) // whose merit of 0 beats the old ones
+	s.revoke(14)
+	s.scoreAmong("bob", firstSeats(14))
+	s.StateMerits(earlierIsBetter)
+	s.serve(nil, firstSeats(14)...)
+	if epochs := s.epochs(); epochs.Ranked.Epoch != 3 || !s.isRanked(best) {
+		t.Errorf("the board is at %v, and ada's best is %s", epochs, s.status(best).Standing)
+	}
+}
+
+func TestARevocationBeforeTheFirstSealLeavesAWideBaseItsTolerance(t *testing.T) {
+	s := newStage(60, nil)
+	s.revoke(59)
+	if base := s.epochs().Ranked; len(base.Seats) != 59 || base.Tolerance != 590 {
+		t.Errorf("the base is %v", base)
+	}
+}
+
+// The claim is false, and lapses after the stall time.
+func TestOneHospitalsClaimBringsNoResultWithoutTheLastSubmission(t *testing.T) {
+	s, teams := newFundedStage(20, 4, 6, 3)
+	s.proveAmong(teams[1], firstSeats(20))
+	s.Rest(lt.Founded.Add(time.Hour-time.Second).UnixMilli() - s.At.TimeMs)
+	last := s.saveProved(teams[0])
+	s.report(last, firstSeats(19)...)
+	s.claimAt(last, 19)
+	s.close()
+	if s.epochs().Result {
+		t.Errorf("there is a result while %s", whyItWaits(s.Consortium, last))
+	}
+	s.runToResult(func(seat uint32, t *wire.Tally) bool { return seat == 19 && t.Team == teams[0] }, firstSeats(20))
+	if !s.epochs().Result || !s.isRanked(last) {
+		t.Errorf("the board is at %v, and it is %s", s.epochs(), s.status(last).Standing)
+	}
+}

@@ -71,6 +71,8 @@ func TestTheBaseThatTheLedgerNamesGoesFirst(t *testing.T) {
 			"abcde: #2-1+0; #2 for #1; #2 for #3; #2 for #4; "},
 		"and a wider score takes none out of it": {baseOver(0, "abc"),
 			[]*score.Score{try(1, 0, 0.5, "abc"), try(2, 1, 0.9, "abcd")}, "abc: #1; abcd: #2; "},
+		"and outside it, none gives way to a narrower one": {baseOver(0, "abcde"),
+			[]*score.Score{try(1, 0, 0.5, "abcd"), try(2, 1, 0.9, "abc"), try(3, 0, 0.7, "abcde")}, "abcde: #3; abcd: #1; abc: #2; "},
 	} {
 		if got := places(rankedOn(c.base, c.scores...)); got != c.want {
 			t.Errorf("%s:\ngot  %s\nwant %s", name, got, c.want)

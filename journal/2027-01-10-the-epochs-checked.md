@@ -57,7 +57,6 @@ Since c9a26380, the words of only 14, 37, 61, 72, 104, 110 and 114 got weaker.
 | --- | --- |
 | The mixed worlds no longer bound open second scores. | Nothing held the new bound of 128. A test now does. |
 | The test that no score gives way to a narrower one went. | With that check taken out of the reader, the board's tests passed. They now fail. |
-| The test of a hospital that is alive and never reports went. | It is back, and passes as it was. |
 | Where models suit some hospitals, the winner is judged only among those scored on the base. | That is promise 114's price, and stays. |
 | The simulation asks for no second score where there is noise, and judges a seal only within its base. | The mixed worlds ask for the first. A base is judged too, though with noise only as it begins. |
 | The outside check gives a hospital that is cut off the stall time and 10 s, where it gave 5 s less. | It can no longer tell a quorum's word from a lease. `silence.txt` still can. It was not restored. |
@@ -78,4 +77,4 @@ All are in [the limits](../docs/limits.md).
 ## Not tried
 
 No real nodes, real counts or patients' withdrawals, no training jobs or pairs beyond the stored states, no amendment but a withdrawal, no lying member, and no new state of an old version. The drawn challenges had too few teams for the rule of 95%.
-The stop for a witness that cannot be written was only read, and the fixes to an upgrade's recovery were not checked again.
+The stop for a witness that cannot be written, and the log's word that a set is ready, were only read, and the fixes to an upgrade's recovery were not checked again.

@@ -111,6 +111,41 @@ func TestStreamToASilentMemberEnds(t *testing.T) {
 	}
 }
 
+// An idle hospital only listens to its duties, and a member that heard nothing of it would show it as silent.
+func TestACallerThatOnlyListensIsStillHeard(t *testing.T) {
+	heard := make(chan struct{})
+	card := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		s, err := Accept(w, r, echoLimit, nil)
+		if err != nil {
+			return
+		}
+		defer s.Close()
+		go s.Next()
+		for s.heard.Load() == 0 && s.Send(new(wire.Answers)) == nil {
+			time.Sleep(time.Millisecond)
+		}
+		close(heard)
+	})
+	l, err := dialPinging(nil, card, Routes{}, 500*time.Millisecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := l.Open(t.Context(), GossipStream)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	go func() {
+		for s.Receive(new(wire.Answers)) == nil {
+		}
+	}()
+	select {
+	case <-heard:
+	case <-time.After(30 * time.Second):
+		t.Error("the member has heard nothing")
+	}
+}
+
 // The ping is behind a message that the member does not read, or that has yet to arrive whole.
 func TestAHospitalHearsFromAMemberThatIsGettingItsBytes(t *testing.T) {
 	for _, reads := range []bool{true, false} {

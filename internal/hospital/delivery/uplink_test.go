@@ -64,6 +64,7 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 			for i, r := range b.present().routes {
 				r.stream.(*pipe).isStarved.Store(c.starved)
 				r.stream.(*pipe).crossing = func(request *wire.Request) time.Duration {
+					time.Sleep(time.Duration(i)) // the line takes the members in order, and not as their goroutines happen to run
 					delay := line.take(proto.Size(request))
 					if i == members-1 && request.GetReport() != nil {
 						whole.Add(1)

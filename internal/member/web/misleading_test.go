@@ -147,9 +147,11 @@ func TestARowSaysWhatItLacksAndTheResultLacksNothing(t *testing.T) {
 	m.omits("/submissions/2", "not ranked", "ranked only")
 	m.says("/submissions/3", http.StatusOK, "This score is not ranked")
 	for name, page := range map[string]string{"board": "/challenges/flu", "partial": "/submissions/3", "team": "/teams/cy"} {
-		browser := m.inBrowser(page)
-		browser.Await("main", "ranked")
-		browser.Shot(name)
+		t.Run(name, func(t *testing.T) { // an open page goes on reading the ledger, so it must close before the next block
+			browser := (&member{site: m.site, t: t}).inBrowser(page)
+			browser.Await("main", "ranked")
+			browser.Shot(name)
+		})
 	}
 
 	m.BlockAt(spec.ClosesMs, m.NextProposer())
@@ -166,6 +168,7 @@ func TestARowSaysWhatItLacksAndTheResultLacksNothing(t *testing.T) {
 	}
 	m.omits("/challenges/flu", "may lack a team")
 	lt.Forge(m.Consortium, "epochs/flu/test", func(e *wire.Epochs) { e.Behind = 1 })
+	m = newMember(t, m.Consortium) // a forgery changes no height, by which pages are cached
 	m.says("/challenges/flu", http.StatusOK, "may lack a team")
 }
 

@@ -142,10 +142,7 @@ func (c *Client) leaveWithAll(ctx context.Context, sent *wire.AskRequest, enough
 	}
 	go func() {
 		for range enough {
-			select {
-			case <-answered:
-			case <-ctx.Done():
-			}
+			wait.On(ctx, answered)
 		}
 		wait.For(ctx, stragglersWait+2*time.Since(began)) // a sample on a narrow line takes as long for each
 		cancel()

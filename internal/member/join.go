@@ -35,10 +35,7 @@ func (m *member) join(ctx context.Context) {
 			copiedFor = ready.GetDealing()
 			_ = m.submitter.Post(ready).Wait(ctx) // the state shows whether it counted
 		default:
-			select {
-			case <-advanced:
-			case <-ctx.Done():
-			}
+			wait.On(ctx, advanced)
 		}
 	}
 }

@@ -51,10 +51,7 @@ func (c *coordinator) stayReachable(ctx context.Context, heartbeats chan struct{
 	for beats := 0; ctx.Err() == nil; {
 		d, newDuties := c.Duties.Get()
 		if !mayOwe(d, beats) {
-			select {
-			case <-newDuties:
-			case <-ctx.Done():
-			}
+			wait.On(ctx, newDuties)
 			continue
 		}
 		wait.For(ctx, delivery.Heartbeat)

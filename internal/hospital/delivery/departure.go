@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -69,9 +70,7 @@ func (b *Broadcaster) RecallReports() {
 func (b *Broadcaster) AwaitDepartures(ctx context.Context) bool {
 	for key := range b.departures.Range {
 		if d := key.(*departure); !d.allowed() {
-			select {
-			case <-d.over:
-			case <-ctx.Done():
+			if !wait.On(ctx, d.over) {
 				return false
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
@@ -87,9 +88,7 @@ func (b *Broadcaster) Run(ctx context.Context) {
 				routes.Go(func() { r.run(ctx) })
 			}
 		}
-		select {
-		case <-present.changed:
-		case <-ctx.Done():
+		if !wait.On(ctx, present.changed) {
 			return
 		}
 	}

@@ -29,10 +29,7 @@ func (m *Memory) remindWhenOutOfTouch(ctx context.Context) {
 			m.remindAll(ctx, &calls, &calling)
 			wait.For(ctx, remindEvery)
 		}
-		select {
-		case <-m.site.Troubled():
-		case <-ctx.Done():
-		}
+		wait.On(ctx, m.site.Troubled())
 		height = m.site.Client.Height()
 	}
 }

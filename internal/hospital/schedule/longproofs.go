@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // Long proofs go one at a time, but a team with less work in the tier may pass one with more. The proof that is passed keeps its memory and its work,
@@ -106,10 +108,7 @@ func (p *longProof) mayPass(other *longProof, loads map[string]time.Duration) bo
 }
 
 func (p *longProof) Wait(ctx context.Context) (int, error) {
-	select {
-	case <-p.admitted:
-	case <-ctx.Done():
-	}
+	wait.On(ctx, p.admitted)
 	return 1, ctx.Err()
 }
 

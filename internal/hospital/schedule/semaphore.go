@@ -109,10 +109,7 @@ func (p *Permit) grow() int {
 
 // Wait returns how much the permit was given.
 func (p *Permit) Wait(ctx context.Context) (int, error) {
-	select {
-	case <-p.admitted:
-	case <-ctx.Done():
-	}
+	wait.On(ctx, p.admitted)
 	p.semaphore.mu.Lock()
 	defer p.semaphore.mu.Unlock()
 	return p.held, ctx.Err()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // Anyone can see when a hospital reports, and a model can take longer on the records that it chooses.
@@ -123,10 +124,7 @@ func Sleep(ctx context.Context, d time.Duration) time.Duration {
 	began := time.Now()
 	timer := time.NewTimer(d)
 	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
+	wait.On(ctx, timer.C)
 	return time.Since(began)
 }
 

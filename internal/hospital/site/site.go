@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -126,10 +127,7 @@ func (s *Site) NoticeRefusal(err error) {
 		s.refused.Store(true)
 	}
 	if err != nil {
-		select {
-		case s.troubled <- struct{}{}:
-		default:
-		}
+		wait.Nudge(s.troubled)
 	}
 }
 

@@ -39,9 +39,7 @@ func (l *Latest[T]) Await(ctx context.Context, isWanted func(T) bool) bool {
 		if isWanted(value) {
 			return true
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !On(ctx, changed) {
 			return false
 		}
 	}

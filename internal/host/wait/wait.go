@@ -14,11 +14,18 @@ func For(ctx context.Context, d time.Duration) bool {
 	if d <= 0 { // a timer that is already due can crash the race detector in virtual time (golang/go#78156)
 		return ctx.Err() == nil
 	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+	On(ctx, time.After(d))
 	return ctx.Err() == nil
+}
+
+// On takes one value from a channel, or sees it closed, and reports false if ctx ends first. If both have happened, it may report either.
+func On[T any](ctx context.Context, ch <-chan T) bool {
+	select {
+	case <-ch:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // Until is [For] with a moment in place of a length of time.

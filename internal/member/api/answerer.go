@@ -43,9 +43,7 @@ func (a *answerer) add(answer *wire.Answer, slots int, urgent bool) {
 // run starts with a message that has no answers, which grants the first credit.
 func (a *answerer) run(ctx context.Context) {
 	for a.send() == nil {
-		select {
-		case <-a.wake:
-		case <-ctx.Done():
+		if !wait.On(ctx, a.wake) {
 			return
 		}
 	}

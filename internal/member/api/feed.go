@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -58,9 +59,7 @@ func (api hospitalAPI) feedAnnouncements(ctx context.Context, name string, send 
 		if len(news) > 0 && send(&wire.Assignment{Announced: news}) != nil {
 			return
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !wait.On(ctx, changed) {
 			return
 		}
 	}

@@ -198,10 +198,7 @@ func (t *Tracker) HandOver(ctx context.Context) {
 			_ = t.Submitter.Post(&wire.Entry{Step: &wire.Entry_HandOver{HandOver: signature}}).Wait(ctx) // the state shows whether it counted
 			continue
 		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
+		wait.On(ctx, advanced)
 	}
 }
 

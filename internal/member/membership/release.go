@@ -66,10 +66,7 @@ func (t *Tracker) Release(ctx context.Context, takeOver TakeOver) {
 				t.Fail(err)
 			}
 		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
+		wait.On(ctx, advanced)
 	}
 }
 

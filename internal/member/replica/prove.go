@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	ledgerstate "github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -27,9 +28,7 @@ func (r *Replica) Reach(ctx context.Context, height uint64) error {
 		if reached {
 			return nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !wait.On(ctx, changed) {
 			return ErrNotCurrent
 		}
 	}

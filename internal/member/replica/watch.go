@@ -24,10 +24,7 @@ func (r *Replica) AwaitChange(ctx context.Context, height uint64, keys []string)
 	}
 	r.watchers.add(keys, changed)
 	r.mu.Unlock()
-	select {
-	case <-changed:
-	case <-ctx.Done():
-	}
+	wait.On(ctx, changed)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.watchers.remove(keys, changed)

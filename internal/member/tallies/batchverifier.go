@@ -203,12 +203,7 @@ func (c *batchVerifier) run(ctx context.Context) {
 	for range c.cores {
 		workers.Go(func() {
 			yield()
-			for {
-				select {
-				case <-c.wake:
-				case <-ctx.Done():
-					return
-				}
+			for wait.On(ctx, c.wake) {
 				c.turns <- struct{}{}
 				if batch := c.take(); len(batch) > 0 {
 					began, used := time.Now(), cputime.Thread()

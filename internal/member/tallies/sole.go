@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -42,9 +43,7 @@ func (s *soleModel) use(ctx context.Context, tally []byte, cache *modelCache) (r
 		if joined {
 			return func() { s.leave(cache) }, nil
 		}
-		select {
-		case <-free:
-		case <-ctx.Done():
+		if !wait.On(ctx, free) {
 			return nil, context.Cause(ctx)
 		}
 	}

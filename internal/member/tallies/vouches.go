@@ -103,12 +103,7 @@ func (v *vouches) offering(signed *wire.Signed) bool {
 }
 
 func (v *vouches) run(ctx context.Context) {
-	for {
-		select {
-		case <-v.wake:
-		case <-ctx.Done():
-			return
-		}
+	for wait.On(ctx, v.wake) {
 		_, lastCall := v.lastCall.Get()
 		for more := true; more; {
 			select {

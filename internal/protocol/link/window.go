@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 const (
@@ -52,9 +54,7 @@ func (s windowShare) enter(ctx context.Context) bool {
 		return false
 	}
 	for !s.take() {
-		select {
-		case <-s.freed:
-		case <-ctx.Done():
+		if !wait.On(ctx, s.freed) {
 			return false
 		}
 	}
@@ -98,10 +98,7 @@ func (s windowShare) leave(took time.Duration, err error) {
 		s.size = min(s.size+s.bytes/2, mostWindow)
 	}
 	s.used -= s.bytes
-	select {
-	case s.freed <- struct{}{}:
-	default:
-	}
+	wait.Nudge(s.freed)
 }
 
 // isAnswering reports whether a member has lately answered another fetch, and so has this one in its queue.

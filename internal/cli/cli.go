@@ -31,6 +31,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -148,12 +149,7 @@ func (a *App) AddDoctor(cmd *cobra.Command) {
 }
 
 func child(parent *cobra.Command, name string) *cobra.Command {
-	for _, cmd := range parent.Commands() {
-		if cmd.Name() == name {
-			return cmd
-		}
-	}
-	return nil
+	return lists.Find(parent.Commands(), func(cmd *cobra.Command) bool { return cmd.Name() == name })
 }
 
 func replaceChild(parent, cmd *cobra.Command) {

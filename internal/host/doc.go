@@ -8,6 +8,7 @@
 //	durable   changes files so that the change survives a loss of power
 //	fair      shares a limited resource among callers
 //	heap      paces the garbage collector for a node
+//	lists     has what package slices lacks
 //	monitor   serves health, metrics and profiles
 //	original  tells the data folder that a node left from a copy of it
 //	sysmon    keeps Go's monitor thread from waking so often

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // A proof of a coin is V, and then t members' IDs and shares, in rising order of ID.
@@ -50,10 +51,7 @@ func (t *Toss) Combine(shares []*Share) (Value, []byte, error) {
 	}
 	shares = shares[:t.need]
 
-	d := make([]group.Point, len(shares))
-	for i, s := range shares {
-		d[i] = *s.d
-	}
+	d := lists.Map(shares, func(s *Share) group.Point { return *s.d })
 	proof := new(group.Point).VarTimeMultiScalarMult(lagrange(shares), d).AppendTo(make([]byte, 0, ProofSize(len(shares))))
 	for _, s := range shares {
 		proof = append(binary.LittleEndian.AppendUint32(proof, s.member), s.bytes...)
@@ -62,11 +60,7 @@ func (t *Toss) Combine(shares []*Share) (Value, []byte, error) {
 }
 
 func lagrange(shares []*Share) []group.Scalar {
-	members := make([]uint32, len(shares))
-	for i, s := range shares {
-		members[i] = s.member
-	}
-	return shamir.Lagrange(members)
+	return shamir.Lagrange(lists.Map(shares, func(s *Share) uint32 { return s.member }))
 }
 
 // A Claim is a proof, with the toss that it must be checked against.

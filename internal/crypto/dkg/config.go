@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // MaxContextBytes bounds [Config.Context].
@@ -74,11 +75,7 @@ func (c *Config) clone() Config {
 }
 
 func (c *Config) MemberIDs() []uint32 {
-	ids := make([]uint32, len(c.Members))
-	for i, m := range c.Members {
-		ids[i] = m.ID
-	}
-	return ids
+	return lists.Map(c.Members, func(m Member) uint32 { return m.ID })
 }
 
 // dealers returns the IDs of those who may deal.

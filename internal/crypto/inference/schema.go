@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // The limits of a schema and a test set.
@@ -128,11 +129,7 @@ func ascend(values []int, limit int) bool {
 }
 
 func appendInts(t *transcript.Transcript, label string, values ...int) {
-	words := make([]uint64, len(values))
-	for i, v := range values {
-		words[i] = uint64(v)
-	}
-	t.AppendUint64(label, words...)
+	t.AppendUint64(label, lists.Convert[uint64](values)...)
 }
 
 func digestOf(t *transcript.Transcript) [32]byte { return [32]byte(t.Bytes("digest", 32)) }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // ErrTooFewShares means that fewer than t members' shares were given. Wait for more.
@@ -23,10 +24,7 @@ func (s *Sum) Decrypt(shares []*Share) ([]uint64, error) {
 
 // DecryptCentred is [Sum.Decrypt], but quickest when the counts are near half their bounds.
 func (s *Sum) DecryptCentred(shares []*Share) ([]uint64, error) {
-	middles := make([]uint64, len(s.bounds))
-	for j, bound := range s.bounds {
-		middles[j] = bound / 2
-	}
+	middles := lists.Map(s.bounds, func(bound uint64) uint64 { return bound / 2 })
 	return s.decrypt(shares, middles)
 }
 
@@ -37,10 +35,7 @@ func (s *Sum) decrypt(shares []*Share, hints []uint64) ([]uint64, error) {
 	}
 	// Each plain[j] is scale·(B_j − Σ λ_i D_ij), which needs small integers only.
 	scale := interpolate.Denominator()
-	d := make([][]group.Point, len(shares))
-	for i, share := range shares {
-		d[i] = share.d
-	}
+	d := lists.Map(shares, func(share *Share) []group.Point { return share.d })
 	plain := interpolate.Remainders(s.b, d)
 	counts, err := group.VarTimeLogarithms(plain, scale, s.bounds, hints)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
 	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // MaxMembers bounds the number of members who share a key.
@@ -47,11 +48,7 @@ func NewKey(epoch uint64, members []uint32, commitment shamir.Commitment) (*Key,
 	k := &Key{epoch: epoch, members: slices.Clone(members), commitment: slices.Clone(commitment), proofKey: proofKey}
 	k.encoding = k.encode()
 	k.publicShares = sync.OnceValue(func() []group.Point {
-		shares := make([]group.Point, len(k.members))
-		for i, member := range k.members {
-			shares[i] = *k.commitment.PublicShare(member)
-		}
-		return shares
+		return lists.Map(k.members, func(member uint32) group.Point { return *k.commitment.PublicShare(member) })
 	})
 	return k, nil
 }

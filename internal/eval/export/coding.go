@@ -2,6 +2,7 @@ package export
 
 import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 )
 
@@ -9,10 +10,7 @@ import (
 func coded(b *onnx.Builder, x string, plan *training.Plan) string {
 	c := plan.Coding
 	pick := func(features []int) string {
-		var places []int64
-		for _, feature := range features {
-			places = append(places, int64(feature))
-		}
+		places := lists.Convert[int64](features)
 		return b.Op("Gather", []string{x, b.Constant(onnx.NewTensor(places, len(places)))}, onnx.Int("axis", 1))
 	}
 	var parts []string

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -59,10 +60,7 @@ func input(b *onnx.Builder, challenge *wire.ChallengeSpec) string {
 	if len(challenge.Shape) == 0 {
 		return b.Input("x", onnx.DataType_FLOAT, len(challenge.Features))
 	}
-	var shape []int
-	for _, side := range challenge.Shape {
-		shape = append(shape, int(side))
-	}
+	shape := lists.Convert[int](challenge.Shape)
 	return b.Op("Flatten", []string{b.Input("x", onnx.DataType_FLOAT, shape...)})
 }
 

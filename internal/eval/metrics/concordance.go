@@ -3,6 +3,8 @@ package metrics
 import (
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // AUROC and the C-index are both a concordance: of the pairs of records in which one should have the higher risk, the share in which it has.
@@ -30,7 +32,7 @@ func byTime(t *table) (pairing, bool) {
 		}
 		p.lower[2*i+1] = later
 	}
-	return p, !math.IsNaN(t.divisor(total(earlierEvents), t.draws()/2))
+	return p, !math.IsNaN(t.divisor(lists.Sum(earlierEvents), t.draws()/2))
 }
 
 // A ratio is a figure with its slope, and the slope of the logarithm of its denominator.

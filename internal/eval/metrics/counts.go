@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
@@ -95,11 +96,7 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 
 func atLeastZero(signed [][]int64) (clipped [][]uint64) {
 	for _, row := range signed {
-		own := make([]uint64, len(row))
-		for j, count := range row {
-			own[j] = uint64(max(count, 0))
-		}
-		clipped = append(clipped, own)
+		clipped = append(clipped, lists.Map(row, func(count int64) uint64 { return uint64(max(count, 0)) }))
 	}
 	return clipped
 }

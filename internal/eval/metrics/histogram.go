@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -22,7 +23,7 @@ func (t *table) meanPrecision(inOrder func(found, flagged, positives, records fl
 	for bin, records := range slices.Backward(t.columns[:top+1]) {
 		positives := t.cells[1][bin]
 		if bin == top {
-			positives, records = total(t.cells[1][top:]), total(t.columns[top:])
+			positives, records = lists.Sum(t.cells[1][top:]), lists.Sum(t.columns[top:])
 		}
 		if isPooled := bin == top && top < len(t.columns)-1; isPooled || !t.isSingle(bin) {
 			sums[bin] = inOrder(found, flagged, positives, records)
@@ -61,9 +62,9 @@ func topBin(t *table) int {
 // It allows for noise having hidden some of those, up to so many of its standard deviations.
 func hiddenByPooling(t *table, deviations float64) float64 {
 	top := topBin(t)
-	precision := clip(total(t.cells[1][top:])/max(total(t.columns[top:]), 1), 0)
+	precision := clip(lists.Sum(t.cells[1][top:])/max(lists.Sum(t.columns[top:]), 1), 0)
 	unseen := deviations * math.Sqrt(t.noise.variance*float64(len(t.columns)-top-1))
-	return max(total(t.cells[1][top+1:])+unseen, 0) * (1 - precision) / 2 / t.rows[1]
+	return max(lists.Sum(t.cells[1][top+1:])+unseen, 0) * (1 - precision) / 2 / t.rows[1]
 }
 
 // A precisionSum is the sum of the precisions at one bin's positive records. It has its derivatives by

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 )
 
@@ -154,7 +155,7 @@ type ObservedPoint struct {
 
 // observedPoint returns false if the bins hold so few records that noise could put the point far off.
 func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
-	records := t.divisor(total(t.columns[from:to]), float64((to-from)*len(t.rows)))
+	records := t.divisor(lists.Sum(t.columns[from:to]), float64((to-from)*len(t.rows)))
 	if math.IsNaN(records) {
 		return ObservedPoint{}, false
 	}
@@ -163,7 +164,7 @@ func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 		p.Predicted += float64(t.columns[bin]*t.risk(bin)) / records
 	}
 	for row := range counts {
-		counts[row] = total(t.cells[row][from:to])
+		counts[row] = lists.Sum(t.cells[row][from:to])
 		p.Observed += float64(counts[row]*t.truth(row)) / records
 	}
 	var squares, ofNoise float64
@@ -200,7 +201,7 @@ func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 
 // quantile returns the first place at which the counts so far reach a share of all.
 func quantile(counts []float64, share float64) int {
-	left := share * total(counts)
+	left := share * lists.Sum(counts)
 	for i, count := range counts {
 		left -= count
 		if left <= 0 {

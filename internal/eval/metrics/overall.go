@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -68,11 +69,7 @@ func (t *Scored) Curves() *Curves {
 
 // Kinds returns the tables without their counts.
 func (tables Tables) Kinds() []target.Table {
-	kinds := make([]target.Table, len(tables))
-	for i, t := range tables {
-		kinds[i] = t.Table
-	}
-	return kinds
+	return lists.Map(tables, func(t Scored) target.Table { return t.Table })
 }
 
 // A share is one table's part in a mean.
@@ -280,7 +277,7 @@ func (tables Tables) Baseline(name string) *float64 {
 	var targets float64
 	for _, figures := range inTarget {
 		if figures != nil {
-			sum, targets = sum+total(figures)/float64(len(figures)), targets+1
+			sum, targets = sum+lists.Sum(figures)/float64(len(figures)), targets+1
 		}
 	}
 	return defined(sum / targets)

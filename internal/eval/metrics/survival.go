@@ -2,6 +2,8 @@ package metrics
 
 import (
 	"math"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // The formulas on a table of survival. Each interval of time has a row for the records that were censored in it, and then
@@ -60,12 +62,12 @@ type SurvivalPoint struct {
 // survivalCurve is the life-table form of the estimate, in which a censored record is at risk for half of its interval.
 // The intervals are from Greenwood's variance and the noise. The curve ends where too few records are left to go on, or noise could put it far off.
 func survivalCurve(t *table, from, to int) SurvivalCurve {
-	atRisk, bins := total(t.columns[from:to]), float64(to-from)
+	atRisk, bins := lists.Sum(t.columns[from:to]), float64(to-from)
 	curve := SurvivalCurve{Records: uint64(max(atRisk, 0)), Points: []SurvivalPoint{}}
 	survival, shown, variance := 1.0, 1.0, 0.0 // the last is Greenwood's, of the logarithm
 	slopes := make([]float64, len(t.rows))     // of the estimate, by a count in each row
 	for i, end := range t.target.Grid {
-		events, censored := total(t.events(i)[from:to]), total(t.censored(i)[from:to])
+		events, censored := lists.Sum(t.events(i)[from:to]), lists.Sum(t.censored(i)[from:to])
 		exposed := t.divisor(atRisk-float64(censored*(1-t.followedShare(i))), 2*bins*float64(t.intervals()-i))
 		if math.IsNaN(exposed) {
 			break

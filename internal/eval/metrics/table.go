@@ -65,13 +65,6 @@ func (t *table) add(row, column int, count float64) {
 	t.total += count
 }
 
-func total(counts []float64) (sum float64) {
-	for _, count := range counts {
-		sum += count
-	}
-	return sum
-}
-
 func defined(value float64) *float64 {
 	if math.IsNaN(value) || math.IsInf(value, 0) {
 		return nil

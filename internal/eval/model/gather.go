@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // The operators in this file take indices as their second input.
@@ -110,10 +111,7 @@ func blocks(n *node, shared int64) (shape, error) {
 	if n.in[1].elem != i64 || shared < 0 || shared > last || shared+indices[last] > int64(len(in)) || !slices.Equal(in[:shared], indices[:shared]) {
 		return nil, fmt.Errorf("its indices must be INT64, of a shape that fits %v", in)
 	}
-	var bounds []span
-	for _, size := range in[shared:][:indices[last]] {
-		bounds = append(bounds, anyIndex(size))
-	}
+	bounds := lists.Map(in[shared:][:indices[last]], anyIndex)
 	n.scratchBytes = 8 * indices[:last].elements()
 	return slices.Concat(indices[:last], in[shared+indices[last]:]), n.keepIndices(bounds...)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 const (
@@ -74,10 +76,7 @@ func (s shape) with(axis int, size int64) shape {
 }
 
 func (s shape) String() string {
-	sizes := make([]string, len(s))
-	for i, size := range s {
-		sizes[i] = strconv.FormatInt(size, 10)
-	}
+	sizes := lists.Map(s, func(size int64) string { return strconv.FormatInt(size, 10) })
 	return "[" + strings.Join(sizes, ", ") + "]"
 }
 

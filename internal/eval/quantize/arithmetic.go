@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 var errRounds = errors.New("it turns numbers into integers or truth values, and computes with those")
@@ -197,7 +198,7 @@ func gemm(s step) []element {
 	inputs, weights := s.in[0].shape[len(s.in[0].shape)-1], matrix.numbers
 	if s.attribute("transB").GetI() == 0 && s.spend(termWork*len(weights)) {
 		results := len(weights) / inputs
-		weights = pick(weights, places(0, []int{results, inputs}, []int{1, results}))
+		weights = lists.Pick(weights, places(0, []int{results, inputs}, []int{1, results}))
 	}
 	numbers, biases := s.numbers(s.in[0]), make([]form, count(s.shape))
 	if len(s.in) > 2 {

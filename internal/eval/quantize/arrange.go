@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // The operators in this file move numbers without computing.
@@ -43,20 +44,12 @@ func broadcast(from, to []int) []int {
 	return places(0, to, strides)
 }
 
-func pick[T any](from []T, places []int) []T {
-	picked := make([]T, len(places))
-	for i, place := range places {
-		picked[i] = from[place]
-	}
-	return picked
-}
-
 // moving returns the operator that takes its result from these places in its first input.
 func moving(inputs int, places func(step) []int) operator {
 	return operator{
 		inputs,
-		func(s step) []element { return pick(s.in[0].elements, places(s)) },
-		func(s step) []float64 { return pick(s.in[0].numbers, places(s)) },
+		func(s step) []element { return lists.Pick(s.in[0].elements, places(s)) },
+		func(s step) []float64 { return lists.Pick(s.in[0].numbers, places(s)) },
 	}
 }
 
@@ -65,7 +58,7 @@ func inOrder(s step) []int { return places(0, []int{count(s.shape)}, []int{1}) }
 func transposed(s step) []int {
 	strides := stridesOf(s.in[0].shape)
 	if order := s.list(all, "perm"); order != nil {
-		return places(0, s.shape, pick(strides, order))
+		return places(0, s.shape, lists.Pick(strides, order))
 	}
 	slices.Reverse(strides)
 	return places(0, s.shape, strides)
@@ -120,13 +113,13 @@ func lookUpLabel(s step) []element {
 	}
 	label, inOrder := s.in[1].elements[0], places(0, []int{len(classes)}, []int{1})
 	switch {
-	case slices.Equal(s.in[0].numbers, floats(inOrder)):
-	case slices.Equal(slices.Sorted(slices.Values(s.in[0].numbers)), floats(inOrder)) && len(label.among) == len(classes) && label.ranks == nil:
+	case slices.Equal(s.in[0].numbers, lists.Convert[float64](inOrder)):
+	case slices.Equal(slices.Sorted(slices.Values(s.in[0].numbers)), lists.Convert[float64](inOrder)) && len(label.among) == len(classes) && label.ranks == nil:
 		ranks := make([]int, len(classes))
 		for rank, class := range classes {
 			ranks[class] = rank
 		}
-		label = element{kind: class, among: pick(label.among, ranks), ranks: ranks}
+		label = element{kind: class, among: lists.Pick(label.among, ranks), ranks: ranks}
 	default:
 		s.fail(errors.New("it numbers its classes other than 0, 1 and so on"))
 	}
@@ -156,12 +149,4 @@ func storedConstant(s step) []float64 {
 	default:
 		return append(onnx.NewTensor(a.Floats).Numbers(), onnx.NewTensor(a.Ints).Numbers()...)
 	}
-}
-
-func floats(integers []int) []float64 {
-	xs := make([]float64, len(integers))
-	for i, n := range integers {
-		xs[i] = float64(n)
-	}
-	return xs
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // outside marks a part of a window that lies on the padding, and beyond one that lies past it.
@@ -123,7 +124,7 @@ func reduce(summary func(*network, []form) form) func(step) []element {
 		forms, strides := s.numbers(s.in[0]), stridesOf(shape)
 		for _, start := range places(0, kept, strides) {
 			if s.err == nil {
-				out = append(out, element{form: summary(s.network, pick(forms, places(start, reduced, strides)))})
+				out = append(out, element{form: summary(s.network, lists.Pick(forms, places(start, reduced, strides)))})
 			}
 		}
 		return out

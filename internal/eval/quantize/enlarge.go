@@ -1,6 +1,10 @@
 package quantize
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+)
 
 // The operators in this file make a tensor larger, by repeating or padding it.
 
@@ -20,7 +24,7 @@ func filledConstant(s step) []float64 { return slices.Repeat([]float64{s.filling
 func expanded(s step) []element { return s.spread(0) }
 
 func expandedConstant(s step) []float64 {
-	return pick(s.in[0].numbers, broadcast(s.in[0].shape, s.shape))
+	return lists.Pick(s.in[0].numbers, broadcast(s.in[0].shape, s.shape))
 }
 
 // along returns the place in the input of each of the result's elements, given each index's own along every axis, or [outside].

@@ -14,6 +14,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 const (
@@ -46,10 +48,7 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 		return fmt.Errorf("not a Parquet file: %w", err)
 	}
 	fields := table.Root().Columns()
-	header := make([]string, len(fields))
-	for i, field := range fields {
-		header[i] = field.Name()
-	}
+	header := lists.Map(fields, (*parquet.Column).Name)
 	columns, err := b.columns(respell(header, b.set.Schema.names()))
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -26,10 +27,7 @@ func Counted(tables []target.Table, models ...*Model) *intmodel.Model {
 	}
 	b.values = int32(len(b.Features))
 	var last intmodel.Layer
-	var grafts []*graft
-	for _, m := range models {
-		grafts = append(grafts, b.graft(m))
-	}
+	grafts := lists.Map(models, b.graft)
 	for place, t := range tables {
 		var h head
 		if t.Alone != nil {
@@ -94,16 +92,7 @@ func (b *builder) lookUp(table intmodel.Table, u intmodel.Unit) int32 {
 
 // pick adds the entry of a list that a unit's sum gives the place of.
 func (b *builder) pick(list []int64, u intmodel.Unit) int32 {
-	return b.lookUp(intmodel.Table{Cuts: upTo(len(list) - 1), Slopes: make([]int64, len(list)), Intercepts: list}, u)
-}
-
-// upTo returns the integers from 0 to below n.
-func upTo(n int) []int64 {
-	list := make([]int64, n)
-	for i := range list {
-		list[i] = int64(i)
-	}
-	return list
+	return b.lookUp(intmodel.Table{Cuts: lists.UpTo[int64](len(list) - 1), Slopes: make([]int64, len(list)), Intercepts: list}, u)
 }
 
 // plus returns a unit with one more input, which it does not have yet.
@@ -123,7 +112,7 @@ func (b *builder) headOf(place int, t target.Table, g *graft) head {
 	case target.Digit:
 		high := just(b.lossOverClasses(t, g))
 		if !t.IsLow {
-			cuts := upTo(t.Columns - 1)
+			cuts := lists.UpTo[int64](t.Columns - 1)
 			for i := range cuts {
 				cuts[i] = (cuts[i]+1)<<target.LowBits(t.Target) - 1
 			}
@@ -131,7 +120,7 @@ func (b *builder) headOf(place int, t target.Table, g *graft) head {
 		}
 		whole := high
 		high.Shift = target.LowBits(t.Target)
-		return cutAt(upTo(t.Columns-1), plus(whole, -int64(t.Columns), b.add(intmodel.Linear, high)))
+		return cutAt(lists.UpTo[int64](t.Columns-1), plus(whole, -int64(t.Columns), b.add(intmodel.Linear, high)))
 	}
 	return g.heads[place]
 }
@@ -141,7 +130,7 @@ func (b *builder) headOfPair(place int, t target.Table, first, second *graft) he
 	switch t.Kind {
 	case target.Joint:
 		one, other := b.outcome(first.heads[place]), b.outcome(second.heads[place])
-		return cutAt(upTo(t.Columns-1), plus(just(other), int64(t.Alone.Columns), one))
+		return cutAt(lists.UpTo[int64](t.Columns-1), plus(just(other), int64(t.Alone.Columns), one))
 	case target.Gap:
 		one, other := b.lossInGap(t, first), b.lossInGap(t, second)
 		return cutAt(target.ErrorCuts(t.GapScale()), plus(just(one), -1, other))
@@ -170,7 +159,7 @@ func (b *builder) miss(t target.Table, g *graft) intmodel.Unit {
 // outcome adds that of a head as a value.
 func (b *builder) outcome(h head) int32 {
 	if h.Scores == 1 {
-		return b.lookUp(intmodel.Table{Cuts: h.Cuts, Slopes: make([]int64, h.Outcomes()), Intercepts: upTo(h.Outcomes())}, h.scores[0])
+		return b.lookUp(intmodel.Table{Cuts: h.Cuts, Slopes: make([]int64, h.Outcomes()), Intercepts: lists.UpTo[int64](h.Outcomes())}, h.scores[0])
 	}
 	// A class wins if it is above every earlier one, and no later one is above it.
 	scores, wins := b.add(intmodel.Linear, h.scores...), make([]intmodel.Unit, h.Scores)

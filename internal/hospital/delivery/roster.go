@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -37,14 +38,7 @@ func (b *Broadcaster) OutOfReach() int {
 	return len(present.routes) - present.inReach()
 }
 
-func (r *roster) inReach() (reached int) {
-	for _, route := range r.routes {
-		if route.isInReach() {
-			reached++
-		}
-	}
-	return reached
-}
+func (r *roster) inReach() int { return lists.Count(r.routes, (*route).isInReach) }
 
 func (b *Broadcaster) present() *roster {
 	present, _ := b.latest.Get()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -96,10 +97,7 @@ func (a agreement) fields() (l lines) {
 // quoted lists names, as many as a page has room for.
 func quoted(names []string) string {
 	const most = 100
-	var shown []string
-	for _, name := range names[:min(len(names), most)] {
-		shown = append(shown, strconv.Quote(name))
-	}
+	shown := lists.Map(names[:min(len(names), most)], strconv.Quote)
 	if len(names) > most {
 		shown = append(shown, fmt.Sprintf(`and %d more, which "tallyboard challenge show" lists`, len(names)-most))
 	}

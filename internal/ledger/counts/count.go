@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -40,10 +41,7 @@ func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
 		}
 	}
 	for subgroup := range l.Subgroups() {
-		var records uint64
-		for _, n := range counts[(1+subgroup)*rows:][:l.Tables[0].Rows] {
-			records += n
-		}
+		records := lists.Sum(counts[(1+subgroup)*rows:][:l.Tables[0].Rows])
 		if records < l.LeastInSubgroup {
 			return nil, &ThinError{subgroup}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -24,12 +25,7 @@ const (
 )
 
 // Subgroups returns how many there are, over all groupings.
-func (l Layout) Subgroups() (n int) {
-	for _, size := range l.Groupings {
-		n += size
-	}
-	return n
-}
+func (l Layout) Subgroups() int { return lists.Sum(l.Groupings) }
 
 // Kinds returns how many kinds of record a table has.
 func (l Layout) Kinds(table int) int {

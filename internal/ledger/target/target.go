@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -164,13 +165,8 @@ func Columns(targets []*wire.Target) (names []string) {
 }
 
 // WithBins returns how many of the tables have bins.
-func WithBins(tables []Table) (n int) {
-	for _, t := range tables {
-		if t.HasBins() {
-			n++
-		}
-	}
-	return n
+func WithBins(tables []Table) int {
+	return lists.Count(tables, func(t Table) bool { return t.HasBins() })
 }
 
 // IsOneLabel reports whether these are the tables of a challenge whose only target is a class.

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -117,11 +118,7 @@ func deleteFrom[T comparable](lists map[name][]T, n name, gone T) {
 }
 
 func namesOf(hospital string, coded *wire.CodedReport) []name {
-	names := make([]name, len(coded.Hashes))
-	for i, hash := range coded.Hashes {
-		names[i] = name{hospital, [wire.HashSize]byte(hash)}
-	}
-	return names
+	return lists.Map(coded.Hashes, func(hash []byte) name { return name{hospital, [wire.HashSize]byte(hash)} })
 }
 
 // Await returns once enough fragments have come of a report that this hospital has named. It fails with [link.CodeUploadFirst] if they do not.

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -165,12 +166,7 @@ func (m *Mesh) Receive(from []byte, message *wire.GossipMessage) (_ *wire.Gossip
 }
 
 func (m *Mesh) peerWith(key []byte) *peer {
-	for _, p := range m.peers() {
-		if bytes.Equal(p.key, key) {
-			return p
-		}
-	}
-	return nil
+	return lists.Find(m.peers(), func(p *peer) bool { return bytes.Equal(p.key, key) })
 }
 
 // takeCopy takes the fourth step.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,13 +30,8 @@ func (g Generation) MayHaveLost(faulty int) bool {
 }
 
 // IntactFolders counts those of the members that a plan heard.
-func IntactFolders(plan *wire.RecoveryPlan) (intact int) {
-	for _, attendee := range plan.Attendees {
-		if attendee.Intact {
-			intact++
-		}
-	}
-	return intact
+func IntactFolders(plan *wire.RecoveryPlan) int {
+	return lists.Count(plan.Attendees, func(attendee *wire.Attendee) bool { return attendee.Intact })
 }
 
 // Plan returns the plan that started g, or nil for generation 0.

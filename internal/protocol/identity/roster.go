@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -23,22 +24,12 @@ func PastAndPresent(roster *wire.Roster) []*wire.Member {
 
 // ByKey returns the one with this identity key, or nil.
 func ByKey(members []*wire.Member, key []byte) *wire.Member {
-	for _, member := range members {
-		if bytes.Equal(member.Card.GetKey(), key) {
-			return member
-		}
-	}
-	return nil
+	return lists.Find(members, func(member *wire.Member) bool { return bytes.Equal(member.Card.GetKey(), key) })
 }
 
 // ByID returns the one with this id, or nil.
 func ByID(members []*wire.Member, id uint32) *wire.Member {
-	for _, member := range members {
-		if member.Id == id {
-			return member
-		}
-	}
-	return nil
+	return lists.Find(members, func(member *wire.Member) bool { return member.Id == id })
 }
 
 // InOffice returns those who were members after the block at a height, by rising id. It takes a roster from the ledger's state,

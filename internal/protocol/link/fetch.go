@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Each slowestFetch bytes that have come, of one answer, give a fetch another second.
@@ -55,10 +57,7 @@ func Fetch[C comparable, T any](ctx context.Context, line *Line, candidates []C,
 	defer f.giveUp(nil)
 	now := time.Now()
 	f.began, f.came, f.onLine = now, now, line.received.Load()
-	order := make([]int, len(candidates))
-	for i := range order {
-		order[i] = i
-	}
+	order := lists.UpTo[int](len(candidates))
 	answer, err = hedge(ctx, order, f.delay, f.lags, func(ctx context.Context, i int) (timed, error) {
 		began, ask := time.Now(), line.asks.Add(1)
 		newest.Store(int64(i))

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -76,10 +77,7 @@ func (p *Pieces) From(ctx context.Context, member *Link, procedure string, hashe
 			return nil
 		}
 		places = places[:min(len(places), wire.PiecesInAPage)]
-		wanted := make([][]byte, len(places))
-		for i, place := range places {
-			wanted[i] = hashes[place]
-		}
+		wanted := lists.Pick(hashes, places)
 		start := p.startOf(wanted[0])
 		err := member.Get(ctx, procedure, request(places), len(start), func(body *bufio.Reader) error { return p.read(body, wanted, start) })
 		if err != nil {

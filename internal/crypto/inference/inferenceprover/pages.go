@@ -8,15 +8,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen/pedersenprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // byPage cuts a column with an entry for each place into its pages.
 func byPage[T any](pages []inference.Page, column []T) [][]T {
-	cut := make([][]T, len(pages))
-	for k, page := range pages {
-		cut[k] = column[page.First:][:page.Filled]
-	}
-	return cut
+	return lists.Map(pages, func(page inference.Page) []T { return column[page.First:][:page.Filled] })
 }
 
 // This file is the prover's work on all records, a page at a time. The pages'

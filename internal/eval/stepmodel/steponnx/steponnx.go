@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -138,7 +139,7 @@ func (e *exporter) layer(l *intmodel.Layer) string {
 		return e.cast(e.op("Greater", t, e.scalar(0)), double)
 	case intmodel.Lookup:
 		piece := e.passed(t, l.Table.Cuts)
-		slope, intercept := e.op("Gather", e.list(floats(l.Table.Slopes)), piece), e.op("Gather", e.list(floats(l.Table.Intercepts)), piece)
+		slope, intercept := e.op("Gather", e.list(lists.Convert[float64](l.Table.Slopes)), piece), e.op("Gather", e.list(lists.Convert[float64](l.Table.Intercepts)), piece)
 		return e.op("Add", e.op("Mul", slope, t), intercept)
 	}
 	return t
@@ -231,7 +232,7 @@ func (t *nodeTable) add(tree *intmodel.Tree, units int, nodes []intmodel.Node, l
 	t.lefts, t.rights, t.rows = append(t.lefts, at), append(t.rights, at), append(t.rows, int64(len(t.values)/units))
 	if node == intmodel.Leaf {
 		t.values = append(t.values, make([]float64, units)...)
-		copy(t.values[len(t.values)-units+tree.First:], floats(leaves[:tree.Width]))
+		copy(t.values[len(t.values)-units+tree.First:], lists.Convert[float64](leaves[:tree.Width]))
 		return nodes[1:], leaves[tree.Width:]
 	}
 	nodes, leaves = t.add(tree, units, nodes[1:], leaves)
@@ -262,7 +263,7 @@ func (e *exporter) leaves(l *intmodel.Layer) string {
 
 // passed returns the number of cuts that each of some numbers is above.
 func (e *exporter) passed(t string, cuts []int64) string {
-	above := e.op("Greater", e.op("Unsqueeze", t, e.integers([]int64{-1}, 1)), e.list(floats(cuts)))
+	above := e.op("Greater", e.op("Unsqueeze", t, e.integers([]int64{-1}, 1)), e.list(lists.Convert[float64](cuts)))
 	return e.sum(e.cast(above, onnx.DataType_INT64), -1)
 }
 
@@ -288,12 +289,4 @@ func (e *exporter) output(name, value string, elem onnx.DataType, record ...int)
 	nodes := e.Model().Graph.Node
 	nodes[len(nodes)-1].Output[0] = name
 	e.Output(name, elem, record...)
-}
-
-func floats[T int | int32 | int64](integers []T) []float64 {
-	xs := make([]float64, len(integers))
-	for i, n := range integers {
-		xs[i] = float64(n)
-	}
-	return xs
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -252,7 +253,7 @@ type density struct {
 
 // spread returns so many cuts at equal steps of weight, and evenly within a gap.
 func (d density) spread(count int) (cuts []int64) {
-	total, passed := sum(d.weights), 0.0
+	total, passed := lists.Sum(d.weights), 0.0
 	for gap, weight := range d.weights {
 		for len(cuts) < count && weight > 0 {
 			into := (float64(len(cuts)+1)/float64(count+1)*total - passed) / weight
@@ -264,13 +265,6 @@ func (d density) spread(count int) (cuts []int64) {
 		passed += weight
 	}
 	return cuts
-}
-
-func sum(xs []float64) (total float64) {
-	for _, x := range xs {
-		total += x
-	}
-	return total
 }
 
 // quantiles returns the density of cuts over a sorted sample. A risk's lie at the quantiles 1 − (j/k)², since average precision
@@ -349,7 +343,7 @@ func (e *Earlier) needs(t target.Table, s Sample) density {
 		}
 		hidden[bin] = used[bin] * math.Sqrt(hidden[bin])
 	}
-	allHidden, allUsed := cmp.Or(sum(hidden), 1), cmp.Or(sum(used), 1)
+	allHidden, allUsed := cmp.Or(lists.Sum(hidden), 1), cmp.Or(lists.Sum(used), 1)
 	for bin := range used {
 		d.weights = append(d.weights, hidden[bin]/allHidden+used[bin]/allUsed)
 	}
@@ -387,7 +381,7 @@ func (e *Earlier) hidden(t target.Table) []float64 {
 		negative, positive := e.Counts[0][bin], e.Counts[1][bin]
 		if negative > 0 && positive > 0 {
 			best, worst := (found+positive)/(flagged+positive), (found+positive/2)/(flagged+negative+positive/2)
-			hidden[bin] = positive / sum(e.Counts[1]) * (5*negative/sum(e.Counts[0]) + best - worst)
+			hidden[bin] = positive / lists.Sum(e.Counts[1]) * (5*negative/lists.Sum(e.Counts[0]) + best - worst)
 		}
 		found, flagged = found+positive, flagged+records
 	}

@@ -1,0 +1,64 @@
+// Package lists has the few operations on slices that many packages need, and that package slices lacks.
+// A slice that it returns is new, and never nil.
+package lists
+
+// A Number is any of the kinds that the programs keep lists of.
+type Number interface {
+	~int | ~int32 | ~int64 | ~uint32 | ~uint64 | ~float32 | ~float64
+}
+
+// Map returns what f gives for each item, in order.
+func Map[From, To any](items []From, f func(From) To) []To {
+	mapped := make([]To, len(items))
+	for i, item := range items {
+		mapped[i] = f(item)
+	}
+	return mapped
+}
+
+// Convert returns the numbers in another type, each as Go converts it.
+func Convert[To, From Number](numbers []From) []To {
+	return Map(numbers, func(n From) To { return To(n) })
+}
+
+// Pick returns the items at these places.
+func Pick[T any, Place ~int | ~uint32](items []T, places []Place) []T {
+	return Map(places, func(place Place) T { return items[place] })
+}
+
+// Find returns the first item that is wanted, or else the zero value.
+func Find[T any](items []T, isWanted func(T) bool) (none T) {
+	for _, item := range items {
+		if isWanted(item) {
+			return item
+		}
+	}
+	return none
+}
+
+// Count returns how many items are wanted.
+func Count[T any](items []T, isWanted func(T) bool) (n int) {
+	for _, item := range items {
+		if isWanted(item) {
+			n++
+		}
+	}
+	return n
+}
+
+// Sum adds from the first number to the last, so that floating point gives the same bits everywhere.
+func Sum[N Number](numbers []N) (sum N) {
+	for _, n := range numbers {
+		sum += n
+	}
+	return sum
+}
+
+// UpTo returns the integers from 0 to below n.
+func UpTo[N Number](n int) []N {
+	integers := make([]N, n)
+	for i := range integers {
+		integers[i] = N(i)
+	}
+	return integers
+}

@@ -19,10 +19,7 @@ import (
 const OnlyMembersKeepTime = "the ledger goes by the members' clocks, but times shown here will mislead"
 
 func Survey(ctx context.Context, trustFile string, routes link.Routes, nodeFolders ...string) ([]*doctor.Reply, error) {
-	trust, err := identity.ReadTrust(trustFile)
-	if err == nil {
-		trust, err = client.ResumeTrust(trust)
-	}
+	trust, err := client.ReadTrust(trustFile)
 	if err != nil {
 		return nil, err
 	}

@@ -166,7 +166,7 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 			// The answer is being checked, and another is of use only if that fails.
 			rest = max(rest, longestDelay)
 		}
-		if !wait.For(ctx, rest) || !await(ctx, failed) {
+		if !wait.For(ctx, rest) || !wait.On(ctx, failed) {
 			return
 		}
 	}

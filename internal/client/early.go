@@ -101,7 +101,7 @@ func (e *earlyCheck) finish() *Receipt {
 func (e *earlyCheck) run(saved *Status) {
 	m, roster := e.nearFirst()[0], e.Trust().Epoch()
 	r, err := e.askAhead(m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: saved.Height})
-	if !await(e.ctx, e.sealed) {
+	if !wait.On(e.ctx, e.sealed) {
 		return
 	}
 	if err != nil && e.asking.Err() == nil {
@@ -123,16 +123,6 @@ func (e *earlyCheck) getReceipt(patience context.Context, m *member, request *wi
 		cancel()
 	})()
 	return m.api.GetEarlyReceipt(ctx, request)
-}
-
-// await reports whether an event came before ctx ended.
-func await(ctx context.Context, event <-chan struct{}) bool {
-	select {
-	case <-event:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // askAhead has a member's reports fetched and checked, and returns its receipt in outline.
@@ -165,7 +155,7 @@ func (e *earlyCheck) untilLagging(work func()) (context.Context, context.CancelF
 	ctx, cancel := context.WithCancel(e.ctx)
 	go func() {
 		defer cancel()
-		if await(ctx, e.sealed) {
+		if wait.On(ctx, e.sealed) {
 			work()
 			wait.For(ctx, lagLimit)
 		}

@@ -37,6 +37,15 @@ func (c *Client) Keep() error {
 	return c.SyncSeen(filepath.Join(dir, identity.Fingerprint(c.trust.ID)+".seen"))
 }
 
+// ReadTrust reads a trust file, and resumes it.
+func ReadTrust(path string) (*identity.Trust, error) {
+	trust, err := identity.ReadTrust(path)
+	if err != nil {
+		return nil, err
+	}
+	return ResumeTrust(trust)
+}
+
 // ResumeTrust adds the handovers that earlier runs have seen.
 func ResumeTrust(trust *identity.Trust) (*identity.Trust, error) {
 	dir, err := stateFolder()

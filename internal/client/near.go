@@ -40,10 +40,10 @@ type race struct {
 
 // FindNear returns once a recent race has a leader or has ended, and begins one if need be. Calls then turn first to that member, and later to the winner.
 // [Client.Send] and [Client.Wait] do this themselves. A caller that reads before either saves a far connection by doing it first.
-func (c *Client) FindNear(ctx context.Context) { await(ctx, c.recentRace().leads) }
+func (c *Client) FindNear(ctx context.Context) { wait.On(ctx, c.recentRace().leads) }
 
 // awaitWinner is [Client.FindNear] for calls that are patient, and so must not go to a member that does nothing but shake hands.
-func (c *Client) awaitWinner(ctx context.Context) { await(ctx, c.recentRace().ended) }
+func (c *Client) awaitWinner(ctx context.Context) { wait.On(ctx, c.recentRace().ended) }
 
 // recentRace begins one if need be.
 func (c *Client) recentRace() *race {

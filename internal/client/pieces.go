@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -71,9 +72,7 @@ func (c *Client) fill(ctx context.Context, o *outline) (*wire.StateProof, error)
 	}
 	records, err := c.download(ctx, wanted{pieces: pieces, hashes: o.Hashes, panel: o.tally.Panel, procedure: wireconnect.PublicServiceGetRecordsProcedure, request: func(places []int) proto.Message {
 		request := &wire.RecordsRequest{MinHeight: o.certificate.Checkpoint.Height}
-		for _, place := range places {
-			request.Keys = append(request.Keys, string(o.Keys[place]))
-		}
+		request.Keys = lists.Map(places, func(place int) string { return string(o.Keys[place]) })
 		return request
 	}})
 	if err != nil {
@@ -145,11 +144,7 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 // isWary is as in [link.Download].
 func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64, hashes [][]byte, isWary bool) ([][]byte, error) {
 	return c.download(ctx, wanted{pieces: pieces, isWary: isWary, hashes: hashes, procedure: wireconnect.PublicServiceGetReportsProcedure, request: func(places []int) proto.Message {
-		request := &wire.ReportsRequest{Tally: tally, MinHeight: c.Height()}
-		for _, place := range places {
-			request.Places = append(request.Places, uint32(place))
-		}
-		return request
+		return &wire.ReportsRequest{Tally: tally, MinHeight: c.Height(), Places: lists.Convert[uint32](places)}
 	}})
 }
 

@@ -77,7 +77,7 @@ func (u *upload) awaitTurn(ctx context.Context) {
 		<-ctx.Done()
 		return nil
 	})
-	await(ctx, turn)
+	wait.On(ctx, turn)
 }
 
 func (u *upload) isLarge() bool { return len(u.model) > wire.LargeModelBytes }

@@ -147,10 +147,7 @@ func (a *app) verify() *cobra.Command {
 		Short: "Check the receipt for a score or a trained model offline, against the trust file alone",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			trust, err := identity.ReadTrust(trustFile)
-			if err == nil {
-				trust, err = client.ResumeTrust(trust) // to say if the signers have handed over since
-			}
+			trust, err := client.ReadTrust(trustFile) // to say if the signers have handed over since
 			if err != nil {
 				return cli.SetupError{Err: err}
 			}

@@ -199,7 +199,7 @@ func TestCiphertextsAdd(t *testing.T) {
 		sum.Add(&sum, &c)
 	}
 	decoded, err := DecodeCiphertexts(sum.AppendTo(nil))
-	if err != nil || !decoded[0].Equal(&sum) || decoded[0].Equal(&c) {
+	if err != nil || !bytes.Equal(decoded[0].AppendTo(nil), sum.AppendTo(nil)) || bytes.Equal(decoded[0].AppendTo(nil), c.AppendTo(nil)) {
 		t.Fatalf("the sum does not survive encoding: %v", err)
 	}
 	var plain Point

@@ -12,9 +12,6 @@ import (
 // run of this many places. Both are from 1 to [MaxStride].
 type Strides struct{ Front, Rest int }
 
-// Exact reports whether every record is proved. The coin then plays no part.
-func (s Strides) Exact() bool { return s == Strides{1, 1} }
-
 // Strides returns the strides that draw about sample records from a challenge that
 // has this many at all its hospitals, at most 2^44. The front gets half of the
 // sample, or all of its records if they are fewer. It is never the sparser.

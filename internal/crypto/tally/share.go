@@ -63,9 +63,6 @@ type Share struct {
 	d      []group.Point
 }
 
-// Member returns the ID of the member whose share it is.
-func (s *Share) Member() uint32 { return s.member }
-
 var errShareProof = errors.New("the proof fails: the share is wrong, or made for another sum, context, member or epoch")
 
 // CheckShares checks shares in one batch. For each i, either shares[i] is the

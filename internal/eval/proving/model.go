@@ -150,10 +150,3 @@ func compiled(program func(*intmodel.Model) (*circuit.Program, error), vouchedIn
 	m.Due = &wire.ProofDue{Cost: uint32(min(m.CostPerRecord(most), math.MaxUint32)), MostRecords: uint32(most)}
 	return m, nil
 }
-
-// Predictor returns what m makes of some records in each table, one record after another: a class, and the risk or
-// number that stands for its bin. The features must be on their scales.
-func (m *Model) Predictor(features []int32) func(i int) (class int, risk float32) {
-	tables, outcomes := len(m.Integer.Heads), m.Outcomes(features)
-	return func(i int) (int, float32) { return m.Layout.Prediction(i%tables, int(outcomes[i])) }
-}

@@ -86,9 +86,9 @@ func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []
 	layout := must(form.LayoutWith(spec, bins))
 	if proved := must(prepare.InBins(spec, file, bins)).Proved; proved != nil {
 		own = answers{classes: make([]int, len(labels)), risks: make([]float32, len(labels))}
-		predict := proved.Predictor(integers)
+		outcomes := proved.Outcomes(integers)
 		for i := range labels {
-			own.classes[i], own.risks[i] = predict(i)
+			own.classes[i], own.risks[i] = proved.Layout.Prediction(i%len(proved.Integer.Heads), int(outcomes[i]))
 		}
 	}
 	_, figures, err := score(layout, labels, own)

@@ -44,3 +44,14 @@ func (l *Latest[T]) Await(ctx context.Context, isWanted func(T) bool) bool {
 		}
 	}
 }
+
+// A Signal wakes all who wait for something to change. Its zero value is ready.
+type Signal struct{ latest Latest[struct{}] }
+
+// Next returns a channel that the next Fire closes.
+func (s *Signal) Next() <-chan struct{} {
+	_, fired := s.latest.Get()
+	return fired
+}
+
+func (s *Signal) Fire() { s.latest.Set(struct{}{}) }

@@ -62,7 +62,7 @@ func (r *Replica) advance(at *wire.Checkpoint, writes []merkle.Write) error {
 	r.mu.Unlock()
 
 	r.Peers.Broadcast(announcement)
-	r.advanced.fire()
+	r.advanced.Fire()
 	return nil
 }
 
@@ -166,7 +166,7 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 	}
 	r.certified = s
 	r.settlePoll()
-	r.proved.fire()
+	r.proved.Fire()
 }
 
 // compare takes a member's second checkpoint at one height, and reports each such pair until one is proof. If the member

@@ -14,7 +14,7 @@ import (
 
 // Certified returns a channel that is closed when the certified state next changes.
 // Take it before reading, so as to miss nothing.
-func (r *Replica) Certified() <-chan struct{} { return r.proved.next() }
+func (r *Replica) Certified() <-chan struct{} { return r.proved.Next() }
 
 // Reach waits until the certified state is at least at this height.
 func (r *Replica) Reach(ctx context.Context, height uint64) error {

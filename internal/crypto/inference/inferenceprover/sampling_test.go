@@ -128,7 +128,7 @@ func TestStridesDrawNoMoreThanTheSample(t *testing.T) {
 		records, sample := rapid.Uint64Range(1, inference.MaxStride).Draw(t, "records"), rapid.Uint64Range(2, 2*inference.MaxStride).Draw(t, "sample")
 		strides, front := s.Strides(records, sample), uint64(s.Front(int(records)))
 		drawn := inference.Ceil(front, uint64(strides.Front)) + inference.Ceil(records-front, uint64(strides.Rest))
-		if drawn > sample || 4*drawn < min(sample, records) || strides.Front > strides.Rest || strides.Exact() != (sample >= records) {
+		if drawn > sample || 4*drawn < min(sample, records) || strides.Front > strides.Rest || (strides == inference.Strides{Front: 1, Rest: 1}) != (sample >= records) {
 			t.Fatalf("%+v draws %d", strides, drawn)
 		}
 	})

@@ -93,9 +93,6 @@ func (b *Builder) Tree(root Branch) Tree {
 	return b.tree
 }
 
-// Depth returns the number of steps that every record takes.
-func (t *Tree) Depth() int { return t.depth }
-
 // Warm brings the tree into the cache. Call it before walking some blocks.
 func (t *Tree) Warm() { Warm(t.nodes) }
 

@@ -36,12 +36,6 @@ func New(store merkle.Reader) *Tree { return &Tree{store} }
 // Get returns the value of key, or nil if it is absent.
 func (t *Tree) Get(key []byte) ([]byte, error) { return t.store.Get(valueKey(key)) }
 
-// Root returns the hash that commits to the whole map.
-func (t *Tree) Root() (merkle.Hash, error) {
-	root, err := t.root()
-	return root.Hash(), err
-}
-
 // Update returns the root that the map has after writes, and the writes that
 // bring the store to that state. Of several writes to one key, the last counts.
 // The store's writes share their values with the given ones.

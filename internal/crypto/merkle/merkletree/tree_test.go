@@ -82,7 +82,7 @@ func TestAgainstNaiveTwin(t *testing.T) {
 				}
 			}
 			root := apply(t, store, batch)
-			if stored, err := tree.Root(); err != nil || stored != root || root != naiveRoot(twin, 0) {
+			if stored, err := tree.root(); err != nil || stored.Hash() != root || root != naiveRoot(twin, 0) {
 				t.Fatalf("root %x, stored %x (%v), want %x", root, stored, err, naiveRoot(twin, 0))
 			}
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,10 +20,7 @@ func DescribeChange(change *wire.Change) string {
 	case len(change.Remove) > 0:
 		return "removing " + strings.Join(change.Remove, ", ") + exposes
 	case len(change.Add) > 0:
-		var names []string
-		for _, card := range change.Add {
-			names = append(names, card.Name)
-		}
+		names := lists.Map(change.Add, (*wire.Card).GetName)
 		return "adding " + strings.Join(names, ", ") + exposes
 	}
 	return fmt.Sprint("fresh shares at threshold ", change.Threshold)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -11,12 +12,7 @@ import (
 
 // DutyOn returns a hospital's duty on a panel, or nil.
 func DutyOn(hospital *wire.Hospital, panel string) *wire.Duty {
-	for _, duty := range hospital.Duties {
-		if duty.Panel == panel {
-			return duty
-		}
-	}
-	return nil
+	return lists.Find(hospital.Duties, func(duty *wire.Duty) bool { return duty.Panel == panel })
 }
 
 // seated returns the hospital in a seat and its duty there, or nils if there is no such seat.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -62,12 +63,7 @@ func Candidates(progress *wire.Progress, seat uint32) []*wire.Candidate {
 
 // Counted returns the report that counts for a seat, or nil.
 func Counted(progress *wire.Progress, seat uint32) *wire.Candidate {
-	for _, candidate := range Candidates(progress, seat) {
-		if candidate.Counted {
-			return candidate
-		}
-	}
-	return nil
+	return lists.Find(Candidates(progress, seat), func(candidate *wire.Candidate) bool { return candidate.Counted })
 }
 
 // seatRange finds a seat among the candidates, which are kept in order of seat.
@@ -144,12 +140,7 @@ func isNews(progress *wire.Progress, member uint32, ref *wire.ReportRef) bool {
 }
 
 func withHash(candidates []*wire.Candidate, hash []byte) *wire.Candidate {
-	for _, candidate := range candidates {
-		if bytes.Equal(candidate.Hash, hash) {
-			return candidate
-		}
-	}
-	return nil
+	return lists.Find(candidates, func(candidate *wire.Candidate) bool { return bytes.Equal(candidate.Hash, hash) })
 }
 
 func findOrPropose(progress *wire.Progress, ref *wire.ReportRef) *wire.Candidate {

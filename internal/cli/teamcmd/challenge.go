@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -337,10 +338,7 @@ func (a *app) challengeInvite() *cobra.Command {
 		if err := c.Invite(ctx, args[0], cards...); err != nil {
 			return err
 		}
-		var teams []string
-		for _, card := range cards {
-			teams = append(teams, card.Name)
-		}
+		teams := lists.Map(cards, (*wire.Card).GetName)
 		return a.Print(map[string]any{"challenge": args[0], "invited": teams}, func(w io.Writer) {
 			for _, team := range teams {
 				fmt.Fprintf(w, "%s is invited to %s\n", team, args[0])

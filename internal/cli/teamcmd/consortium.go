@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
@@ -225,10 +226,7 @@ func describeReconfiguration(roster *wire.Roster, s *wire.Reconfiguration) strin
 	if s == nil {
 		return ""
 	}
-	var awaited []string
-	for _, member := range ledger.Awaited(roster, s) {
-		awaited = append(awaited, member.Card.Name)
-	}
+	awaited := lists.Map(ledger.Awaited(roster, s), func(member *wire.Member) string { return member.Card.Name })
 	who, stage := strings.Join(awaited, ", "), "resharing"
 	if len(s.Change.Remove) > 0 {
 		who = fmt.Sprintf("%d of %s", int(s.Change.Threshold)-len(s.ReadyMembers), who)

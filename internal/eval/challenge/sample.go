@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -83,10 +84,7 @@ func LoadPublicSample(ctx context.Context, path string, spec *wire.ChallengeSpec
 		defer close(loaded)
 		set, err = loadAsAdmitted(path, schema)
 	}()
-	select {
-	case <-loaded:
-	case <-ctx.Done():
-	}
+	wait.On(ctx, loaded)
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("reading the challenge's sample: %w", context.Cause(ctx))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	ledgerform "github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -15,10 +16,7 @@ func For(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmod
 	if spec.Inference == wire.Inference_INFERENCE_OFF {
 		return nil, errors.New("the challenge has that turned off")
 	}
-	var errorScales []*wire.Scale
-	for _, t := range spec.Targets {
-		errorScales = append(errorScales, t.ErrorScale)
-	}
+	errorScales := lists.Map(spec.Targets, (*wire.Target).GetErrorScale)
 	integer, err := Convert(admitted, ledgerform.Scales(spec), errorScales...)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -52,7 +53,7 @@ func rankingsOf(tables []target.Table, rows []int, own answers) (rankings []rank
 		truths, labels := everyNth(rows, t, stride), everyNth(own.classes, t, stride)
 		switch {
 		case table.HasBins():
-			r, hazards := ranking{table: table, name: table.Name(), scores: widen(everyNth(own.risks, t, stride))}, cumulativeHazards(truths)
+			r, hazards := ranking{table: table, name: table.Name(), scores: lists.Convert[float64](everyNth(own.risks, t, stride))}, cumulativeHazards(truths)
 			for _, row := range truths {
 				truth := float64(row)
 				if table.Kind == target.Survival {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // A hospital's guards against timing can change a file's answers: see [model.Model.Unguarded]. So a file that hospitals will run is tried without those too.
@@ -25,10 +26,7 @@ type outcome struct {
 
 // noteMasks is a judge that keeps only their digests.
 func (o *outcome) noteMasks(patient int, masks [][]byte) error {
-	var digests [][sha256.Size]byte
-	for _, mask := range masks {
-		digests = append(digests, sha256.Sum256(mask))
-	}
+	digests := lists.Map(masks, sha256.Sum256)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.masks == nil {

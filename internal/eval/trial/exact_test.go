@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -73,7 +74,7 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 			if (r.FarOff == nil) != (c.says == "") || (r.FarOff != nil && !strings.Contains(r.FarOff.Error(), c.says)) {
 				t.Errorf("%s: got %v, want %q", name, r.FarOff, c.says)
 			}
-			if want := exactOf(labelled.Labels, widen(labelled.Features)).AUROC; sample == labelled && math.Abs(r.Exact["auroc"]-want) > 1e-5 {
+			if want := exactOf(labelled.Labels, lists.Convert[float64](labelled.Features)).AUROC; sample == labelled && math.Abs(r.Exact["auroc"]-want) > 1e-5 {
 				t.Errorf("%s: the exact AUROC is given as %v, and is %v", name, r.Exact["auroc"], want)
 			}
 		}
@@ -134,7 +135,7 @@ func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
 		}
 		bins := binfit.Fit(target.Tables([]*wire.Target{spec})[0], false, []float32{rng.Float32(), rng.Float32()})
 		_, got, err := score(must(form.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
-		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
+		exact, hidden := exactOf(labels, lists.Convert[float64](own.risks)), must(got, err).BinsCouldHide
 		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}
 		for i, bound := range [2]float64{hidden["auroc"], hidden["brier"]} {
 			if gaps[i] > bound+1e-12 {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,10 +28,7 @@ func unknownOrder(m *prepare.Model, stated []string) error {
 	if err != nil || (namesTargets && namesMasks) {
 		return err
 	}
-	var labels []string
-	for _, t := range m.Spec.Targets {
-		labels = append(labels, t.Label)
-	}
+	labels := lists.Map(m.Spec.Targets, (*wire.Target).GetLabel)
 	return fmt.Errorf("its outputs are not named after the targets. If they are in the challenge's order, "+
 		"say so with --outputs %q, or outputs= in Python. Otherwise fit or export it in that order", strings.Join(labels, ","))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -78,7 +79,7 @@ func TestTwoSumsOfLeavesThatAddUpToOneAreNotProvedAsLogits(t *testing.T) {
 func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
 	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
 	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
-	want := exactOf(sample.Labels, widen(sample.Features)).AUROC
+	want := exactOf(sample.Labels, lists.Convert[float64](sample.Features)).AUROC
 	for i := range sample.Features {
 		sample.Features[i] /= 10_000
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -28,10 +29,7 @@ func exactErrors(table target.Table, bins *binning.Bins, truths []float32, predi
 // exactConcordance returns Harrell's C-index, or nil if no two records can be compared. A record had the event if its row is odd.
 // It goes back in time, and sets each event against the records that were followed for longer, whose risks a Fenwick tree counts.
 func exactConcordance[T cmp.Ordered](times []float32, rows []int, risks []T) map[string]float64 {
-	order := make([]int, len(times))
-	for i := range order {
-		order[i] = i
-	}
+	order := lists.UpTo[int](len(times))
 	later := func(a, b int) int { return cmp.Or(cmp.Compare(times[b], times[a]), rows[a]%2-rows[b]%2) }
 	slices.SortFunc(order, later)
 	levels := slices.Compact(slices.Sorted(slices.Values(risks)))

@@ -53,10 +53,7 @@ func (a agreement) challenge() (l lines) {
 		}
 	}
 	l.addIf(about != nil, "The organiser says this, which nothing checks. %s", strings.Join(about, " "))
-	var members []string
-	for _, card := range a.trust.Cards() {
-		members = append(members, card.Name)
-	}
+	members := lists.Map(a.trust.Cards(), (*wire.Card).GetName)
 	l.add("The consortium's members are %s. They can admit and remove members without asking you.", strings.Join(members, ", "))
 	return l
 }

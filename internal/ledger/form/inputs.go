@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -116,10 +117,7 @@ func checkMasks(spec *wire.ChallengeSpec) error {
 		if !slices.ContainsFunc(spec.Inputs, isOutlined) {
 			return fmt.Errorf("the mask %q must name one of the inputs that has at least %d sides, and %.64q is not one", t.Label, t.Mask.Axes, t.Mask.Input)
 		}
-		var names []string
-		for _, region := range t.Mask.Regions {
-			names = append(names, region.Name)
-		}
+		names := lists.Map(t.Mask.Regions, (*wire.Region).GetName)
 		if err := checkDistinct("region", names); err != nil {
 			return err
 		}

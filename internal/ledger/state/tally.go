@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -35,12 +36,7 @@ func FinalistID(submission []byte) []byte { return wire.Digest("finalist", submi
 
 // EntrantOf returns a team's place in a challenge's final, or nil if it has no submission there.
 func EntrantOf(team *wire.Team, challenge string) *wire.Entrant {
-	for _, entrant := range team.GetEntrants() {
-		if entrant.Challenge == challenge {
-			return entrant
-		}
-	}
-	return nil
+	return lists.Find(team.GetEntrants(), func(entrant *wire.Entrant) bool { return entrant.Challenge == challenge })
 }
 
 // Entered returns the tally of the submission that an entrant sends to the final. Without a choice it is

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -77,12 +78,7 @@ func (a *arrivals) admit(address string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.recent = slices.DeleteFunc(a.recent, func(r arrival) bool { return time.Since(r.at) > longestHandshake })
-	same := 0
-	for _, r := range a.recent {
-		if r.host == host {
-			same++
-		}
-	}
+	same := lists.Count(a.recent, func(r arrival) bool { return r.host == host })
 	if len(a.recent) >= a.placesFor(host) || (len(a.recent) >= manyArrivals && same >= arrivalsEach) {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -72,10 +73,7 @@ func Succeed(roster *wire.Roster, change *wire.Change) (*wire.Roster, error) {
 		next.Members = append(next.Members, newcomer)
 	}
 	// Names and keys are not used again either: old receipts and recorded lies go by them.
-	var cards []*wire.Card
-	for _, member := range PastAndPresent(next) {
-		cards = append(cards, member.Card)
-	}
+	cards := lists.Map(PastAndPresent(next), func(member *wire.Member) *wire.Card { return member.Card })
 	if err := checkDistinct(cards); err != nil {
 		return nil, err
 	}

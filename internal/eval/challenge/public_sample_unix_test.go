@@ -19,6 +19,7 @@ var oneFeature = &wire.ChallengeSpec{Features: []string{"x"}, Targets: []*wire.T
 
 // To open a pipe that has no writer takes for ever.
 func TestTheWaitForASampleEndsWithItsContext(t *testing.T) {
+	t.Parallel() // it leaves a reader behind, so it must come after the test that counts children
 	path := filepath.Join(t.TempDir(), "sample.csv")
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Fatal(err)

@@ -39,6 +39,7 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 		rate, burst, laterRate float64
 		every                  time.Duration
 		liars                  func(delay time.Duration) time.Duration // when three members say that a request has arrived
+		firstLiar              int                                     // those hide the most if they hurry late in the line, or stall early in it
 		starved                bool
 		leastWhole, mostWhole  int
 		lateAfter              time.Duration // half a second, unless it is given
@@ -47,7 +48,7 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 		"wide":                     {rate: 1000 * mbit, every: 100 * ms, leastWhole: reports - 1, mostWhole: reports},
 		"wide, and three stall":    {rate: 1000 * mbit, every: 100 * ms, liars: func(time.Duration) time.Duration { return time.Hour }, leastWhole: reports - 1, mostWhole: reports},
 		"narrow":                   {rate: 10 * mbit, every: time.Second},
-		"narrow, and three hurry":  {rate: 10 * mbit, every: time.Second, liars: func(time.Duration) time.Duration { return 0 }},
+		"narrow, and three hurry":  {rate: 10 * mbit, every: time.Second, firstLiar: members - 4, liars: func(time.Duration) time.Duration { return 0 }},
 		"narrow, with bursts":      {rate: 10 * mbit, burst: 128 << 10, every: time.Second, mostWhole: 15, mostLate: 10},
 		"too narrow for a rush":    {rate: 100 * mbit, every: 30 * ms, leastWhole: reports / 5, mostWhole: reports * 2 / 3},
 		"50 Mbit/s at the peak":    {rate: 50 * mbit, every: 85 * ms, mostWhole: reports, lateAfter: hopTime * 4 / 3},
@@ -72,7 +73,7 @@ func TestReportsGoWholeAsFarAsTheLineHasRoom(t *testing.T) {
 					if i == members-1 && request.GetCodedReport() == nil && delay > cmp.Or(c.lateAfter, 500*ms) {
 						late.Add(1)
 					}
-					if i < 3 && c.liars != nil {
+					if i >= c.firstLiar && i < c.firstLiar+3 && c.liars != nil {
 						return c.liars(delay)
 					}
 					return delay

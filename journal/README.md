@@ -253,6 +253,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-two-ends-of-a-score](2027-01-10-the-two-ends-of-a-score.md) | what a score takes by each way of asking, where reads wait, and what a hospital does beside its proof |
 | [among-members](2027-01-10-among-members.md) | what a block and a score cost among members, what was cut, and the ceiling of letting four check inference |
 | [one-stream-to-each-member](2027-01-10-one-stream-to-each-member.md) | when reports go whole and with their roots, what moving duties onto the stream gained, and why the window and the slack stay |
+| [the-streams-checked](2027-01-10-the-streams-checked.md) | what an independent test of streams, quicker blocks and new kernels ran, found and did not try |
 | [terms-that-rank](2027-01-10-terms-that-rank.md) | how the template chooses terms for the records, and its forecast of Kendall's τ against real runs |
 | [a-half-year](2027-01-10-a-half-year.md) | the rules on epochs in virtual time and on real nodes, which rule for a narrow score is best, and ties for a score that lacks records |
 | [the-epochs-checked](2027-01-10-the-epochs-checked.md) | how an independent test made the wrong team win and sharpened an old leak, the fixes, and which judges got easier |

@@ -6,13 +6,13 @@ from collections.abc import AsyncIterator
 
 from tallyboard.v1 import api_pb2, entry_pb2
 
-from liars import Fronts, digest, envelope
+from liars import Fronts, digest
 
 
 class Heralds(Fronts):
     """They sign with one member's key alone, and tell no other lie."""
 
-    def forge(self, announced: api_pb2.Announced, rng: random.Random, member: str = "m0") -> bytes:
+    def forge(self, announced: api_pb2.Announced, rng: random.Random, member: str = "m0") -> api_pb2.Assignment:
         consortium = self.identities[member].consortium_id
         tally = announced.announcement.tally
         submission = entry_pb2.Submission.FromString(tally.submission.payload)
@@ -23,15 +23,15 @@ class Heralds(Fronts):
         endorsements = {"alone": [own], "repeated": [own] * len(announced.endorsements), "another's": list(announced.endorsements),
                         "in others' names": [entry_pb2.Endorsement(member=e.member, signature=own.signature) for e in announced.endorsements]}
         self.told(member, "announcement", how := rng.choice(list(endorsements)), submission=tally.id.hex())
-        return api_pb2.Assignment(announced=[api_pb2.Announced(announcement=announced.announcement, endorsements=endorsements[how])]).SerializeToString()
+        return api_pb2.Assignment(announced=[api_pb2.Announced(announcement=announced.announcement, endorsements=endorsements[how])])
 
     async def call(self, member: str, caller: tuple, headers: dict, request: bytes) -> AsyncIterator:
         if headers[":path"].endswith("/GetAnnouncedModel"):
             self.history.write("early start", node=caller[0], submission=api_pb2.AnnouncedModelRequest.FromString(request).submission.hex())
         async with contextlib.aclosing(super().call(member, caller, headers, request)) as parts:
-            yield await anext(parts)
             async for part in parts:
                 yield part
-                for announced in api_pb2.Assignment.FromString(part[5:]).announced if headers[":path"].endswith("/Duties") and part[:1] == b"\0" else []:
-                    if (rng := random.Random(caller[0].encode() + part)).random() < 0.4:  # a hospital then heeds none for a while, so not always
-                        yield envelope(0, self.forge(announced, rng))
+
+    def assignments_after(self, hospital: str, true: api_pb2.Assignment) -> list[api_pb2.Assignment]:
+        rng = random.Random(hospital.encode() + true.SerializeToString())
+        return [self.forge(announced, rng) for announced in true.announced if rng.random() < 0.4]  # a hospital then heeds none for a while, so not always

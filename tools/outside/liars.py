@@ -23,7 +23,7 @@ import h2.exceptions
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from google.protobuf import json_format
+from google.protobuf import json_format, message as protobuf
 from tallyboard.v1 import api_pb2, entry_pb2, state_pb2
 
 from consortium import API_PORT, read, write
@@ -151,11 +151,23 @@ class Fronts:
             self.told(member, method, how)
         return false
 
+    def false_duties(self, member: str, hospital: str, true: api_pb2.Assignment, rng: random.Random) -> api_pb2.Assignment:
+        try:
+            return api_pb2.Assignment.FromString(self.false_answer(member, "Duties", hospital.encode(), true.SerializeToString(), rng))
+        except protobuf.DecodeError:
+            return api_pb2.Assignment()
+
+    def assignments_after(self, hospital: str, true: api_pb2.Assignment) -> list[api_pb2.Assignment]:
+        """What a front adds to a hospital's feed."""
+        return []
+
     # A hospital's lies
 
     def false_request(self, hospital, member, content):
         """What a lying hospital sends in place of a true report or commitment. It signs that. Each tally has its own kind of lie."""
         request, identity = api_pb2.Request.FromString(content), self.identities[hospital]
+        if request.HasField("follow"):
+            return content
         if request.HasField("commitment"):
             commitment = entry_pb2.ResultCommitment.FromString(request.commitment.payload)
             if hospital in self.lying and random.Random(f"{self.consortium.seed} {hospital} {commitment.tally or commitment.tally_id.hex()}").random() < 0.15:
@@ -206,7 +218,7 @@ class Fronts:
         return asyncio.open_connection(self.consortium.network.address[member], API_PORT, ssl=caller[1])
 
     async def serve_stream(self, member, caller, reader, writer):
-        """A hospital's stream of reports. A lying member ends it every few seconds, and lies in another way on the next."""
+        """A hospital's stream of reports and duties. A lying member ends it every few seconds, and lies in another way on the next."""
         hospital, rng = caller[0], random.Random(f"{self.consortium.seed} {caller[0]} {time.time() // 6}")
         how = rng.choice(["swallowed", "refused", "flipped", "false coin"]) if member in self.lying else None
         def send(to, content):
@@ -243,6 +255,10 @@ class Fronts:
                     coin.share = flipped(coin.share, rng)
                     answer.coin_answer.CopyFrom(self.identities[member].sign(coin))
                     self.told(member, "Requests", how)
+                for answer in [a for a in batch.answers if a.HasField("assignment")]:
+                    batch.answers.extend(api_pb2.Answer(request=answer.request, assignment=a) for a in self.assignments_after(hospital, answer.assignment))
+                    if member in self.lying:
+                        answer.assignment.CopyFrom(self.false_duties(member, hospital, answer.assignment, rng))
                 send(writer, flipped(content, rng) if how == "flipped" and rng.random() < 0.3 else batch.SerializeToString())
         head = await reader.readuntil(b"\r\n\r\n")
         with contextlib.ExitStack() as stack:

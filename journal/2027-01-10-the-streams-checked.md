@@ -24,6 +24,8 @@ Each ran once, on four cores of a machine whose load was over 100, and all but t
 | the outside check, seed 61820: `power-cuts`, `crashes-in-recovery`, `one-patient-at-a-time`, `false-fragments` | `592c4b85` | 305 scores and 125 faults; all 27,607 checks held |
 | saved workloads 761275014, 2216913147 and 483821205 | `592c4b85` | 167 scores and 121 lies on record; nothing broken |
 | fresh seeds 3322965772 and 3823035037, 3233156385 with `--changing` and 3645161183 with `--derail` | `7dc33251`, after the fixes | 218 scores and 68 lies on record; nothing broken |
+| `power-cuts` and `false-announcements`, seed 33253 | `7dc33251` | 103 scores and 56 faults held in the first. **The second failed,** since the check itself was broken: see below |
+| `false-announcements`, `lying-hospitals` and `lying-member`, with that seed and the check mended | `7dc33251`, and the liars of `1cc3534f` | all held. The last outlasted its runner's time limit, and was judged from its history. It told only 7 lies about duties |
 | a burst with three members who cheat, mislead and censor in turn, and hospitals that are cut off, wiped or commit twice; seed 37171 | `7dc33251` | 68 scores, all right. **Promise 20 was broken:** it drained in 87 s |
 | a burst with a wiped, a rolled back and a bluffing member, two cheating hospitals, and then all members killed; seed 37172 | `7dc33251` | 68 scores, all right. **Promise 20 was broken:** it drained in 94 s, and the first score took over 60 s |
 | the last, with half the submissions | `7dc33251` | 34 scores; nothing broken |
@@ -48,6 +50,9 @@ Even the half burst gave a team no score for 40 s, though the first was publishe
 | the window | The test of an absent hospital is now given the checks that a rush brings, and must keep up from the 9th review and not the 33rd. Without checks the window grows by one tally of 40 seats in a review, where it grew by eight. |
 | the uplink's, `TestASyncedWriteWaitsForTheDiskOnce`, `TestARowSaysWhatItLacksAndTheResultLacksNothing` | As strict: no limit or assertion changed. |
 | the lab's bluffer (`be9b8163`) | It echoes more than before, though a block later where it was sent no vouch. |
+
+**The outside check had become weaker.** Its fronts still looked for the call `Duties`. So its lying members told hospitals the truth, no announcement was forged, and a request to follow was taken for a report.
+They now lie on the stream (`1cc3534f`). Its other scenarios with fronts have not run since.
 
 No test of streams or blocks was deleted, but for one that was renamed and made stricter.
 

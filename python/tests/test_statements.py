@@ -512,3 +512,17 @@ def test_no_other_librarys_error_escapes(up: Consortium) -> None:
     for call in calls:
         with pytest.raises(tallyboard.TallyboardError):
             team.submit(**call)
+
+
+@pytest.mark.parametrize(
+    ("shape", "own"),
+    [
+        (lambda t: as_pandas_reads("habit")(t).fillna("unknown"), {"N/A": None}),
+        (lambda t: as_pandas_reads("habit")(t).fillna("unknown"), {"N/A": "unknown"}),
+        (lambda t: t[["age", "habit"]].replace({"N/A": "missing"}).fillna("unknown"), {"N/A": "missing"}),
+    ],
+)
+def test_no_word_for_a_category_settles_the_gaps(up: Consortium, shape: Shape, own: dict[str | None, Any]) -> None:
+    model, risks = fitted(encoded("habit", one_hot()), shape)
+    refusal(up, model, "none for its gaps", own_categories={"habit": own})
+    require_right(up, model, risks, own_categories={"habit": own | {None: "unknown"}})

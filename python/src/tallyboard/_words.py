@@ -66,7 +66,7 @@ def find(
 
     only_listed has those of which nothing shows that a record held them.
     A statement is whole: a category that it leaves out, and that the model lacks, is one that the model never saw.
-    But a gap is easily forgotten, so it is asked for where a word of the model's is left over.
+    But a gap is easily forgotten, so it is asked for where the model has a word of its own.
     """
     own = [value for value in known if not pd.isna(value)]
     gap, has_gap = _gap(known, [word for word in own if word not in categories], imputer)
@@ -85,11 +85,12 @@ def find(
     if may_be_missing and not (has_gap or any(word in fills for word in own)):
         lacked.append(None)
     if stated is not None:
-        left_over = [word for word in strangers if word not in claimed]
-        if claimed and left_over and None in lacked and None not in stated:
+        # A word that is stated for a category may have been the gaps' too, and "missing" may then not have been.
+        is_open = None in lacked or (may_be_missing and gap in claimed)
+        if stated and strangers and is_open and None not in stated:
             return words, (
-                f"own_categories has words for {name}, and none for its gaps, while the model also knows "
-                f"{_listed(left_over)}. Add None: with its word or code for a gap, or None: None if it has none"
+                f"own_categories has words for {name}, and none for its gaps, while the model knows "
+                f"{_listed(strangers)}. Add None: with its word or code for a gap, or None: None if it has none"
             )
         return words, None
     # Numbers of its own may be the challenge's, moved up or down, even if it lacks none.

@@ -61,3 +61,9 @@ Files that R really wrote, PyTorch, Keras, DICOM, Parquet, polars, older release
   A statement that names any word is now asked for the gaps', if the model knows no gap and has a word left over. `{}` still says that there is none.
 - **The test of 2259c210's change for XGBoost passed without it.** With the unseen category last, no split names it. It is now in the middle, and the test fails without the fix. The other tests of that commit and of 3dcc5579 that were tried fail without them.
 - Sixteen neighbouring models, with listed and ordered dtypes, pipelines and target encoders, gave their library's figures at once or with the words that were asked for. One of them, a calibrated XGBoost, was refused for good.
+
+## The last four fixes
+
+An independent test tried these on real programs. The witness held, when it was deleted, torn, full or unwritable; one run timed out awaiting a score without the stopped hospital, which was not looked into.
+The log still called a set ready while the settings could not be read, and a repeated `hospital withdraw` could say that nobody was withdrawn. Both are fixed, as is [W801](bugs/W801-a-categorys-word-settled-the-gaps.md), a wrong score. [W800](bugs/W800-a-stopped-set-shows-the-moment.md) is open.
+These newest fixes have had no second test.

@@ -86,7 +86,11 @@ func (k *Keeper) setSeats() {
 	}
 	allowed, refusals := Seats{}, map[string]string{}
 	for _, l := range k.listed {
-		if k.found[l.Panel] == nil || k.mistake != "" || l.Retired || k.registrar.memory.IsRetired(l.Challenge) {
+		if k.found[l.Panel] == nil || l.Retired || k.registrar.memory.IsRetired(l.Challenge) {
+			continue
+		}
+		if k.mistake != "" { // which has been logged
+			refusals[l.Panel] = k.mistake
 			continue
 		}
 		seat, err := k.admit(l, *k.found[l.Panel], all)

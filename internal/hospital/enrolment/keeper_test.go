@@ -15,8 +15,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/history"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -185,5 +187,45 @@ func TestReportsGoOnOnceTheSettingsArePutRight(t *testing.T) {
 		if seats, _ := k.Seats.Get(); (seats.Ready(panel) != nil) != (mistake == "") {
 			t.Errorf("with %q it has %d seats", mistake, len(seats))
 		}
+	}
+}
+
+func TestTheLogCallsNoSetReadyWhileTheSettingsCannotBeRead(t *testing.T) {
+	const sound = northTop + "[[challenge]]\nname = 'sepsis'\nrecords = 'r'\n"
+	path := ht.WriteFile(t, "hospital.toml", sound)
+	k, log := keeperOf(t, lt.Must(settings.ReadConfig(path))), new(strings.Builder)
+	k.log = slog.New(slog.NewTextHandler(log, nil))
+	ht.WantError(t, os.WriteFile(path, []byte("oops =\n"+sound), 0o600), "")
+	_, err := k.readSettings()
+	ht.WantError(t, err, "mend that line")
+	standings := []*standing{{Listing: k.listed[0], set: &recordset.Set{Spec: ht.Spec("sepsis")}, enrolment: new(wire.Enrolment)}}
+	k.publish(standings)
+	k.sayStandings(standings)
+	if strings.Contains(log.String(), Ready) {
+		t.Errorf("with no settings, it says %s", log)
+	}
+
+	log.Reset()
+	ht.WantError(t, os.WriteFile(path, []byte(sound), 0o600), "")
+	lt.Must(k.readSettings())
+	if !strings.Contains(log.String(), Ready) {
+		t.Errorf("once they are mended, it says %q", log)
+	}
+}
+
+func TestAWithdrawalThatStopsASetAsksNoMemberAtThatMoment(t *testing.T) {
+	if bugtest.StillOpen(t, "W800") {
+		return
+	}
+	k := keeperOf(t, lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", northTop+"[[challenge]]\nname = 'sepsis'\nrecords = 'r'\nallow_exact_counts = true\nallow_unproved_models = true\n"))))
+	l, spec := k.listed[0], ht.Spec("sepsis")
+	k.found = Seats{l.Panel: {Form: form.Form{Spec: spec}, Set: recordsettest.Of(t, "sepsis", "1,well", "2,ill"), surveyedUnder: l.Limits}}
+	k.withdrawn = []string{"a"}
+	k.setSeats()
+	if !strings.Contains(k.refusals[l.Panel], "patients who withdraw") {
+		bugtest.SetUpFailed(t, k.refusals)
+	}
+	if len(k.surveyDue) > 0 {
+		t.Error("a survey of the members is due at once")
 	}
 }

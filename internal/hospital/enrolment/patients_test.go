@@ -159,6 +159,14 @@ func TestAPatientWithdrawsWhileTheLedgerIsStopped(t *testing.T) {
 	}
 }
 
+// A set whose terms were not at hand can turn out to allow fewer than have withdrawn.
+func TestARepeatNeverSaysThatNobodyWasWithdrawn(t *testing.T) {
+	cfg := offline(t, "")
+	lt.Must(0, cfg.WriteWithdrawn([]string{"a", "b"}))
+	_, err := Withdraw(t.Context(), cfg, []string{"b"})
+	ht.WantError(t, err, "the patients are withdrawn, but that is not yet saved")
+}
+
 // The members would see when it ran.
 func TestAWithdrawalAsksNoMember(t *testing.T) {
 	for _, unserved := range []string{"id,z\nc,1\n", "id,z\na,1\n", "id,z\nA,1\n", "z\n1\n"} {

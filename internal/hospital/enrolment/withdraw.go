@@ -58,12 +58,13 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	if err != nil {
 		return nil, err
 	}
-	withdrawals, err := planWithdrawals(holdings, ids, earlier)
+	withdrawals, refusal := planWithdrawals(holdings, ids, earlier)
 	if len(ids) == 0 {
-		return withdrawals, err
+		return withdrawals, refusal
 	}
-	if err != nil {
-		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
+	// A repeat can refuse nothing, since those patients are out already, and that must still be saved.
+	if refusal != nil && slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(earlier, id) }) {
+		return nil, fmt.Errorf("nobody was withdrawn: %w", refusal)
 	}
 	if err := cfg.WriteWithdrawn(settings.Distinct(slices.Concat(earlier, ids))); err != nil {
 		return nil, err
@@ -80,6 +81,9 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	}
 	if err := awaitSaved(ctx, r.site, cfg, ids); err != nil {
 		return nil, fmt.Errorf("the patients are withdrawn, but that is not yet saved, and a loss of this machine would undo it: %w", err)
+	}
+	if refusal != nil {
+		return nil, fmt.Errorf("the patients are withdrawn, and that is saved, but it has stopped a set: %w", refusal)
 	}
 	return withdrawals, nil
 }

@@ -70,3 +70,8 @@ No test of streams or blocks was deleted, but for one that was renamed and made 
 - Late reports are on the oldest tallies, so they are now checked first. Each hospital may send four a second. What several liars' costly ones take from new scores was not measured.
 - A withdrawn patient's label is read after the proof, and not checked again. A disk would have to change it between the commitment and that reading.
 - Nothing ran with more than 16 hospitals, on several machines, through an upgrade, or on the old commit for comparison. Losses of power had four members. The kernels' assembly was not read.
+
+## Found by the whole suite
+
+- An idle hospital heard its duties every 5 s, so it never pinged the members that it follows, and after half a minute their pages showed it as silent. It showed only where the browser's test ran slowly. A stream is now pinged when it has been quiet either way.
+- The test of resizing needs a score that spans a handover, and once had none, as scores take half a second. A hospital is now paused through its first change, so that there is always one. Nobody else has read that change.

@@ -27,6 +27,8 @@ type resizing struct {
 	models   int
 	receipts []string
 	astride  int // submissions that were saved under one roster and published under the next
+	// holder, if set, is paused from before the next change until its handover. Scores are too quick to be astride one otherwise, but by luck.
+	holder *local.Node
 }
 
 func (r *resizing) next() submission {
@@ -74,6 +76,15 @@ func (r *resizing) underLoad(size int, change func()) {
 		changing sync.WaitGroup
 	)
 	before, began := r.roster().Epoch, time.Now()
+	if holder := r.holder; holder != nil {
+		r.holder = nil
+		holder.Pause()
+		load = append(load, r.next())
+		changing.Go(func() {
+			defer holder.Resume()
+			r.await(func() error { return atLeast(int(before)+1, int(r.roster().Epoch), "is the roster's epoch") })
+		})
+	}
 	changing.Go(change)
 	for roster := r.roster(); (roster.Epoch == before || roster.KeyIsInherited) && !r.t.Failed(); roster = r.roster() {
 		load = append(load, r.next())
@@ -152,6 +163,7 @@ func TestTheConsortiumGoesFromFourToSevenToTwelveAndBack(t *testing.T) {
 		ok(t, r.Client.Open(r.ctx, k.file.Name))
 		first := r.next()
 		r.scoreOne()
+		r.holder = r.Hospitals[0]
 		r.growTo(7)
 		r.growTo(12, "--expose", k.file.Name)
 

@@ -41,6 +41,7 @@ and a choice that had timed out could count after a new entry. Now entries and c
 ## Time
 `make time-final` has 100 finalists with the rush's mix of models, 20,000 patients of 32 features, 7 hospitals and 12 members. On three cores with IFMA, at d5e3d6fb, it took 165 and 155 s from the close to the last checked receipt, and the cores were full throughout.
 At 5493e656 it took 166 s, and with 100 forests of 100 trees 245 s and 723 CPU-s.
+On 24 cores that did little else, at `ac2edfac`, one run each took 18.4 s for the mix and 26.8 s for the forests.
 
 | | CPU, in the worse run | where it goes |
 | --- | --- | --- |

@@ -90,3 +90,12 @@ Of a member with AVX2 alone, row proofs took 29%, inference and its remainder 31
 | a member's peak, MiB | 883, 823, 817 | 897, 904, 893 |
 
 The host was busy in the first three runs, and quiet in the last pair, which differs by 1.21 times.
+
+| | `0e21af06`, seed 712002 | `f992251e` |
+| --- | --- | --- |
+| scores an hour | 6,547, 7,175, 7,925 | 10,402, 9,994, 10,871 |
+| CPU for a score: a member's; a hospital's, s | 0.56, 0.51, 0.45; 0.23, 0.21, 0.19 | 0.34, 0.36, 0.32; 0.16, 0.16, 0.15 |
+| a member's peak, MiB | 878, 853, 852 | 869, 854, 863 |
+| a hospital's; a prover's | 175, 168, 220; 499, 478, 524 | 175, 163, 230; 563, 563, 573 |
+
+The medians differ by 1.45 times, and the quietest pair by 1.37. A prover's peak grew by a seventh, which is what its tables grew by with AVX2. Hospitals are 57% of the CPU here, and [half of theirs is the curve, near its bound](2027-01-10-the-proofs-kernels.md).

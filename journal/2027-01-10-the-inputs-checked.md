@@ -65,5 +65,5 @@ Files that R really wrote, PyTorch, Keras, DICOM, Parquet, polars, older release
 ## The last four fixes
 
 An independent test tried these on real programs. The witness held, when it was deleted, torn, full or unwritable; one run timed out awaiting a score without the stopped hospital, which was not looked into.
-The log still called a set ready while the settings could not be read, and a repeated `hospital withdraw` could say that nobody was withdrawn. Both are fixed, as is [W801](bugs/W801-a-categorys-word-settled-the-gaps.md), a wrong score. [W800](bugs/W800-a-stopped-set-shows-the-moment.md) is open.
+The log still called a set ready while the settings could not be read, and a repeated `hospital withdraw` could say that nobody was withdrawn. Both are fixed, as is [W801](bugs/W801-a-categorys-word-settled-the-gaps.md), a wrong score. [W800](bugs/W800-a-stopped-set-shows-the-moment.md) was fixed later.
 These newest fixes have had no second test.

@@ -1,6 +1,6 @@
 # W800: a withdrawal that stops a set shows the members its moment
 
-**Status:** open. Members learn when a hospital's set stopped, but not why, nor anything of the patient.
+**Status:** fixed.
 
 **Found by:** an independent test of `8e9f50b3`, which traced a real node's writes.
 
@@ -11,7 +11,9 @@ A hospital had enrolled in a challenge that allows no withdrawals, and had not y
 Whenever the gate first refuses a set, it has the keeper survey the ledger at once. A withdrawal that the terms allow refuses nothing, and sends nothing.
 
 ## Fix
-None yet. Such a refusal needs no survey, but the keeper also repeats its surveys while any set is refused. The members would still see the stop itself, at the next score.
+No refusal over who has withdrawn leads to a survey. A new `id_column`, which was the one such refusal that a survey could mend, is now read when the settings change.
+We had thought that the keeper also repeats its surveys while a set is refused. It does not. Nor are the streams reset, since the command lacks a set's terms only before that has a seat that is ready.
+The members still see the stop itself, at the set's first score.
 
 ## Tests
-Marked as expected to fail: `enrolment.TestAWithdrawalThatStopsASetAsksNoMemberAtThatMoment`.
+`enrolment.TestAWithdrawalThatStopsASetAsksNoMemberAtThatMoment` and `TestAnotherColumnOfIDsIsReadBeforeAnyoneWithdraws`.

@@ -93,9 +93,17 @@ func (k *Keeper) setSeats() {
 			refusals[l.Panel] = k.mistake
 			continue
 		}
-		seat, err := k.admit(l, *k.found[l.Panel], all)
+		seat := *k.found[l.Panel]
+		err := k.admit(l, seat)
+		// The members see each survey, so none follows from who has withdrawn. It could not mend that either.
+		needsSurvey := err != nil
 		if err == nil {
-			allowed[l.Panel] = seat
+			seat.Policy = l.Policy
+			seat.Withdrawn, err = holding{Listing: l, terms: seat.Form.Spec, set: seat.Set}.leaveOut(k.withdrawn, all)
+			needsSurvey = errors.Is(err, recordset.ErrDamaged)
+		}
+		if err == nil {
+			allowed[l.Panel] = &seat
 			if k.refusals[l.Panel] != "" {
 				k.log.Info(Ready, "panel", l.Panel, "revision", seat.Form.Enrolment.GetRevision())
 			}
@@ -104,7 +112,9 @@ func (k *Keeper) setSeats() {
 		refusals[l.Panel] = err.Error()
 		if k.refusals[l.Panel] != err.Error() {
 			k.log.Warn("not reporting", "panel", l.Panel, "reason", err)
-			wait.Nudge(k.surveyDue)
+			if needsSurvey {
+				wait.Nudge(k.surveyDue)
+			}
 		}
 	}
 	k.refusals = refusals
@@ -123,21 +133,19 @@ func (k *Keeper) refusesAny() bool {
 	return len(k.refusals) > 0
 }
 
-// admit returns a seat with the policy and the withdrawals of the moment, or why it is ruled out. It asks no member and reads no file.
-func (k *Keeper) admit(l settings.Listing, seat Seat, all []holding) (_ *Seat, err error) {
+// admit says why a seat is ruled out, whoever has withdrawn since the last memo. It asks no member and reads no file.
+func (k *Keeper) admit(l settings.Listing, seat Seat) error {
 	if err := cmp.Or(l.Allow(seat.Form.Spec), k.memo.checkList(k.registrar.site, k.withdrawn, k.replaces), k.checkSince(l, seat)); err != nil {
-		return nil, err
+		return err
 	}
 	// A report cannot be taken back, so it waits for the checks that only a survey can make. A first one also waits until that has looked for teams that are not on the list.
 	if l.Limits.TakesBack(seat.surveyedUnder) || (l.NeedsApproval && !seat.vetted && !k.hasReported(l.Challenge)) {
-		return nil, errUnsurveyed
+		return errUnsurveyed
 	}
 	if seat.Set.IsDamaged() {
-		return nil, recordset.ErrDamaged
+		return recordset.ErrDamaged
 	}
-	seat.Policy = l.Policy
-	seat.Withdrawn, err = holding{Listing: l, terms: seat.Form.Spec, set: seat.Set}.leaveOut(k.withdrawn, all)
-	return &seat, err
+	return nil
 }
 
 // checkEnrolled makes those checks, of records that the ledger has. A new set's are stricter where an earlier version

@@ -41,7 +41,7 @@ type Keeper struct {
 	fail       func(error) // stops the hospital
 	duties     *wait.Latest[*duties.State]
 	configPath string
-	surveyDue  chan struct{} // is nudged when the gate first refuses a seat
+	surveyDue  chan struct{} // is nudged when only a survey could give a seat back
 	memoDue    chan struct{}
 	settled    atomic.Bool   // every listed set is enrolled and in order
 	heeded     atomic.Uint64 // the seats allow for every recovery up to this height
@@ -173,6 +173,10 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 			k.listed, _ = settings.Listings(k.joined) // they were checked as they were read
 			if !slices.EqualFunc(earlier, k.listed, func(a, b settings.Listing) bool { return a.Retired == b.Retired }) {
 				wait.Nudge(k.memoDue)
+			}
+			// The ids are read again now, and not when the next patient withdraws.
+			if !slices.EqualFunc(earlier, k.listed, func(a, b settings.Listing) bool { return a.Limits.IDColumn == b.Limits.IDColumn }) {
+				wait.Nudge(k.surveyDue)
 			}
 		}
 		k.read = cfg

@@ -18,7 +18,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -213,19 +212,28 @@ func TestTheLogCallsNoSetReadyWhileTheSettingsCannotBeRead(t *testing.T) {
 	}
 }
 
+// W800.
 func TestAWithdrawalThatStopsASetAsksNoMemberAtThatMoment(t *testing.T) {
-	if bugtest.StillOpen(t, "W800") {
-		return
-	}
 	k := keeperOf(t, lt.Must(settings.ReadConfig(ht.WriteFile(t, "hospital.toml", northTop+"[[challenge]]\nname = 'sepsis'\nrecords = 'r'\nallow_exact_counts = true\nallow_unproved_models = true\n"))))
 	l, spec := k.listed[0], ht.Spec("sepsis")
 	k.found = Seats{l.Panel: {Form: form.Form{Spec: spec}, Set: recordsettest.Of(t, "sepsis", "1,well", "2,ill"), surveyedUnder: l.Limits}}
 	k.withdrawn = []string{"a"}
 	k.setSeats()
 	if !strings.Contains(k.refusals[l.Panel], "patients who withdraw") {
-		bugtest.SetUpFailed(t, k.refusals)
+		t.Fatal(k.refusals)
 	}
 	if len(k.surveyDue) > 0 {
 		t.Error("a survey of the members is due at once")
+	}
+}
+
+func TestAnotherColumnOfIDsIsReadBeforeAnyoneWithdraws(t *testing.T) {
+	k, _ := running(t, "", "")
+	if !k.wouldReport() || len(k.surveyDue) > 0 {
+		t.Fatalf("it has no seat, or %d surveys are due", len(k.surveyDue))
+	}
+	lt.Must(0, os.WriteFile(k.configPath, append([]byte("id_column = 'mrn'\n"), lt.Must(os.ReadFile(k.configPath))...), 0o600))
+	if !k.wouldReport() || len(k.surveyDue) == 0 {
+		t.Errorf("it has lost its seat, or %d surveys are due", len(k.surveyDue))
 	}
 }

@@ -2084,6 +2084,7 @@ type ChallengeSpec struct {
 	// Its finalists share the whole of the final's budget, with Gaussian noise, and each gets a rank. What the leaderboard does not score is saved for it.
 	SealedFinal   bool   `protobuf:"varint,2740,opt,name=sealed_final,json=sealedFinal,proto3" json:"sealed_final,omitempty"`
 	NoBoard       bool   `protobuf:"varint,2741,opt,name=no_board,json=noBoard,proto3" json:"no_board,omitempty"`                   // nothing is scored before that final, which is on the test sets
+	CentredRound  bool   `protobuf:"varint,4340,opt,name=centred_round,json=centredRound,proto3" json:"centred_round,omitempty"`    // that final spends most of its budget on the finalists' losses less their mean, which need less noise
 	Noise         *Noise `protobuf:"bytes,80,opt,name=noise,proto3" json:"noise,omitempty"`                                         // unset if scores are exact counts
 	SameRecordsAs string `protobuf:"bytes,220,opt,name=same_records_as,json=sameRecordsAs,proto3" json:"same_records_as,omitempty"` // the first challenge on these records, if this is a later one
 	unknownFields protoimpl.UnknownFields
@@ -2382,6 +2383,13 @@ func (x *ChallengeSpec) GetSealedFinal() bool {
 func (x *ChallengeSpec) GetNoBoard() bool {
 	if x != nil {
 		return x.NoBoard
+	}
+	return false
+}
+
+func (x *ChallengeSpec) GetCentredRound() bool {
+	if x != nil {
+		return x.CentredRound
 	}
 	return false
 }
@@ -4493,6 +4501,7 @@ type Decryption struct {
 	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                  // theirs
 	Coin          []byte                 `protobuf:"bytes,80,opt,name=coin,proto3" json:"coin,omitempty"`                        // that decided how the noise was added, if the tally has any
 	Merit         int64                  `protobuf:"zigzag64,2800,opt,name=merit,proto3" json:"merit,omitempty"`                 // of a submission's first score: greater for one that a board puts higher
+	Carried       *Carried               `protobuf:"bytes,4340,opt,name=carried,proto3" json:"carried,omitempty"`                // exactly if the tally carries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4569,6 +4578,74 @@ func (x *Decryption) GetMerit() int64 {
 	return 0
 }
 
+func (x *Decryption) GetCarried() *Carried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+// Carried is what the centred round needs of a finalist's sealed reports. Its lists are in the cohort's order.
+type Carried struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes      [][]byte               `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                       // the hash of each hospital's commitment to its records' bins
+	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`                                 // the ciphertext of the cohort's summed loss, with its adjustments and without noise
+	SpareNoise    [][]byte               `protobuf:"bytes,3,rep,name=spare_noise,json=spareNoise,proto3" json:"spare_noise,omitempty"` // each hospital's ciphertext of a second noise for that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carried) Reset() {
+	*x = Carried{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carried) ProtoMessage() {}
+
+func (x *Carried) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carried.ProtoReflect.Descriptor instead.
+func (*Carried) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Carried) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Carried) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *Carried) GetSpareNoise() [][]byte {
+	if x != nil {
+		return x.SpareNoise
+	}
+	return nil
+}
+
 // Merits states, as a Decryption does, those of scores from before version 3 of the rules.
 type Merits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4580,7 +4657,7 @@ type Merits struct {
 
 func (x *Merits) Reset() {
 	*x = Merits{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4669,7 @@ func (x *Merits) String() string {
 func (*Merits) ProtoMessage() {}
 
 func (x *Merits) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4682,7 @@ func (x *Merits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merits.ProtoReflect.Descriptor instead.
 func (*Merits) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Merits) GetNewest() uint64 {
@@ -4639,7 +4716,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4651,7 +4728,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4664,7 +4741,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -4739,7 +4816,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4828,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4841,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4827,7 +4904,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +4916,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +4929,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4880,7 +4957,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +4969,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +4982,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4942,7 +5019,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5031,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5044,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -5013,7 +5090,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5102,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5115,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -5100,7 +5177,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5189,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5202,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -5151,7 +5228,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5163,7 +5240,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5176,7 +5253,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Open) GetChallenge() string {
@@ -5209,7 +5286,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5221,7 +5298,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5234,7 +5311,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -5327,7 +5404,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5416,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5429,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -5416,7 +5493,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5505,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5518,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Consent) GetPanel() string {
@@ -5480,7 +5557,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5569,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5582,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5578,7 +5655,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5667,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +5680,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5720,7 +5797,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +5809,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +5822,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5767,13 +5844,14 @@ type Report struct {
 	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"` // likewise
 	Generation    []byte                 `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"`                    // the id of the ledger's that asked for it; empty before any recovery
 	Note          []byte                 `protobuf:"bytes,4000,opt,name=note,proto3" json:"note,omitempty"`                                // which only the hospital can open, for its own audit; empty for a round of training
+	Outcomes      [][]byte               `protobuf:"bytes,4340,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                        // in a step of a centred round: for each of its finalists, the commitment that began this hospital's proof of inference
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5785,7 +5863,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5798,7 +5876,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5864,6 +5942,13 @@ func (x *Report) GetNote() []byte {
 	return nil
 }
 
+func (x *Report) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 // Share is the payload of a member's signed decryption share.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5879,7 +5964,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5891,7 +5976,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5904,7 +5989,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5961,7 +6046,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5973,7 +6058,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5986,7 +6071,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -6146,7 +6231,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xda\v\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x80\f\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -6190,7 +6275,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12(\n" +
 	"\x0ffinal_shortlist\x18\x8d\x15 \x01(\rR\x0efinalShortlist\x12\"\n" +
 	"\fsealed_final\x18\xb4\x15 \x01(\bR\vsealedFinal\x12\x1a\n" +
-	"\bno_board\x18\xb5\x15 \x01(\bR\anoBoard\x12*\n" +
+	"\bno_board\x18\xb5\x15 \x01(\bR\anoBoard\x12$\n" +
+	"\rcentred_round\x18\xf4! \x01(\bR\fcentredRound\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
 	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa7\x02\n" +
 	"\aEncoder\x12\x12\n" +
@@ -6391,7 +6477,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x9c\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xcf\x01\n" +
 	"\n" +
 	"Decryption\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
@@ -6399,7 +6485,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
 	"\x04coin\x18P \x01(\fR\x04coin\x12\x15\n" +
-	"\x05merit\x18\xf0\x15 \x01(\x12R\x05merit\"8\n" +
+	"\x05merit\x18\xf0\x15 \x01(\x12R\x05merit\x121\n" +
+	"\acarried\x18\xf4! \x01(\v2\x16.tallyboard.v1.CarriedR\acarried\"X\n" +
+	"\aCarried\x12\x1a\n" +
+	"\boutcomes\x18\x01 \x03(\fR\boutcomes\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum\x12\x1f\n" +
+	"\vspare_noise\x18\x03 \x03(\fR\n" +
+	"spareNoise\"8\n" +
 	"\x06Merits\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\x04R\x06newest\x12\x16\n" +
 	"\x06merits\x18\x02 \x03(\x12R\x06merits\"\x98\x02\n" +
@@ -6508,7 +6600,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"ridgeMilli\x12\x15\n" +
 	"\x05coded\x18\xc6\x13 \x01(\bR\x05coded\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"\x91\x02\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\xae\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -6522,7 +6614,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x90\x1c \x01(\fR\n" +
 	"generation\x12\x13\n" +
-	"\x04note\x18\xa0\x1f \x01(\fR\x04note\"\x90\x01\n" +
+	"\x04note\x18\xa0\x1f \x01(\fR\x04note\x12\x1b\n" +
+	"\boutcomes\x18\xf4! \x03(\fR\boutcomes\"\x90\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -6563,7 +6656,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6617,24 +6710,25 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*ReportRef)(nil),        // 49: tallyboard.v1.ReportRef
 	(*ShareRef)(nil),         // 50: tallyboard.v1.ShareRef
 	(*Decryption)(nil),       // 51: tallyboard.v1.Decryption
-	(*Merits)(nil),           // 52: tallyboard.v1.Merits
-	(*Enrol)(nil),            // 53: tallyboard.v1.Enrol
-	(*Working)(nil),          // 54: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 55: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 56: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 57: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 58: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 59: tallyboard.v1.Redemption
-	(*Open)(nil),             // 60: tallyboard.v1.Open
-	(*Submission)(nil),       // 61: tallyboard.v1.Submission
-	(*Bins)(nil),             // 62: tallyboard.v1.Bins
-	(*Consent)(nil),          // 63: tallyboard.v1.Consent
-	(*Policy)(nil),           // 64: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 65: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 66: tallyboard.v1.Stop
-	(*Report)(nil),           // 67: tallyboard.v1.Report
-	(*Share)(nil),            // 68: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 69: tallyboard.v1.ShareSet
+	(*Carried)(nil),          // 52: tallyboard.v1.Carried
+	(*Merits)(nil),           // 53: tallyboard.v1.Merits
+	(*Enrol)(nil),            // 54: tallyboard.v1.Enrol
+	(*Working)(nil),          // 55: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 56: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 57: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 58: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 59: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 60: tallyboard.v1.Redemption
+	(*Open)(nil),             // 61: tallyboard.v1.Open
+	(*Submission)(nil),       // 62: tallyboard.v1.Submission
+	(*Bins)(nil),             // 63: tallyboard.v1.Bins
+	(*Consent)(nil),          // 64: tallyboard.v1.Consent
+	(*Policy)(nil),           // 65: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 66: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 67: tallyboard.v1.Stop
+	(*Report)(nil),           // 68: tallyboard.v1.Report
+	(*Share)(nil),            // 69: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 70: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6647,27 +6741,27 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	13, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
 	40, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
 	41, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	53, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	54, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	56, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	57, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	58, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	54, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	55, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	57, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	58, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	59, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	5,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	60, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	63, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	65, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	66, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	61, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	64, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	66, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	67, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	20, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	16, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	36, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	35, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
 	38, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
 	39, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
-	55, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	56, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
 	48, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	5,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
 	37, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	52, // 30: tallyboard.v1.Entry.merits:type_name -> tallyboard.v1.Merits
+	53, // 30: tallyboard.v1.Entry.merits:type_name -> tallyboard.v1.Merits
 	12, // 31: tallyboard.v1.Entry.skip:type_name -> tallyboard.v1.Subject
 	14, // 32: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
 	6,  // 33: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
@@ -6705,22 +6799,23 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	43, // 65: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
 	5,  // 66: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
 	5,  // 67: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	63, // 68: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	6,  // 69: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	6,  // 70: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	6,  // 71: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	62, // 72: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	62, // 73: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	62, // 74: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
-	64, // 75: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 76: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	47, // 77: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	5,  // 78: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	52, // 68: tallyboard.v1.Decryption.carried:type_name -> tallyboard.v1.Carried
+	64, // 69: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	6,  // 70: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	6,  // 71: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	6,  // 72: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	63, // 73: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	63, // 74: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	63, // 75: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
+	65, // 76: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 77: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	47, // 78: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 79: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6771,7 +6866,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[53].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[54].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6781,7 +6876,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,3 +72,20 @@ func BenchmarkCombine(b *testing.B) {
 	}
 	perPoint(b, len(points))
 }
+
+// BenchmarkTables times what a process does once for each basis.
+func BenchmarkTables(b *testing.B) {
+	points := NewGenerators("benchmark").Points(2048)
+	b.Run("subsets", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			NewBasis(points).Prepare()
+		}
+	})
+	b.Run("blocks", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			NewBlockBasis(points)
+		}
+	})
+}

@@ -22,17 +22,17 @@ func NewBuckets(indices [][]uint16, n int, b *Basis) *Buckets {
 // Weigh returns, for each list, Σ factors[indices[i]]·(point i of the basis). The factors must be public.
 func (b *Buckets) Weigh(factors []Scalar) []Point {
 	sums := make([]Point, b.stride)
-	// All lanes together take as long as three lists one by one, and a small hospital has fewer.
-	if lanes == nil || b.lists >= 3 {
+	// All lanes together take as long as five lists one by one, and a small hospital has fewer.
+	if lanes == nil || b.lists >= 5 {
 		VarTimeCombine(sums, factors, b.points, b.stride)
 		return sums[:b.lists]
 	}
 	own := make([]Point, len(factors))
 	for k := range b.lists {
 		for index := range own {
-			own[index] = b.points[index*b.stride+k]
+			own[index].Add(&b.points[index*b.stride+k], new(Point)) // an empty bucket could have a z of 1, and so take less time
 		}
-		sums[k].MultiScalarMult(factors, own)
+		sums[k].VarTimeMultiScalarMult(factors, own)
 	}
 	return sums[:b.lists]
 }

@@ -2,8 +2,6 @@
 
 package field8
 
-import "filippo.io/edwards25519/field"
-
 // IndexBits returns how many bits name an entry of a table.
 func IndexBits() int {
 	if Narrow() {
@@ -40,16 +38,19 @@ func (t Tables) Set(i int, points []Affine) {
 		copy(t.whole[i][:], points)
 		return
 	}
-	for entry := range min(Lanes*len(points), 1<<IndexBits()) {
-		p, encoded := &points[entry/Lanes], make([]byte, 0, len(sliced{}))
-		for _, v := range [...]*Element{&p.Diff, &p.Sum, &p.T2D} {
-			var e field.Element
-			v.Lane(entry%Lanes, &e)
-			encoded = append(encoded, e.Bytes()...)
+	var encoded [Lanes * 32]byte
+	for c := range min(len(points), 1<<IndexBits()/Lanes) {
+		for n, v := range [...]*Element{&points[c].Diff, &points[c].Sum, &points[c].T2D} {
+			v.AppendTo(encoded[:0], Lanes)
+			for b := range 32 {
+				to := (*[Lanes]byte)(t.sliced[i][32*n+b][c*Lanes:])
+				to[0], to[1], to[2], to[3] = encoded[b], encoded[32+b], encoded[64+b], encoded[96+b]
+				to[4], to[5], to[6], to[7] = encoded[128+b], encoded[160+b], encoded[192+b], encoded[224+b]
+			}
 		}
-		encoded[0], encoded[32] = encoded[0]^1, encoded[32]^1
-		for b := range encoded {
-			t.sliced[i][b][entry] = encoded[b]
+		for entry := c * Lanes; entry < (c+1)*Lanes; entry++ {
+			t.sliced[i][0][entry] ^= 1
+			t.sliced[i][32][entry] ^= 1
 		}
 	}
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -82,6 +83,8 @@ func profileClients(folder string) (end func() error, _ error) {
 	var profile bytes.Buffer
 	return func() error {
 		pprof.StopCPUProfile()
-		return os.WriteFile(filepath.Join(folder, "clients.pprof"), profile.Bytes(), 0o644)
+		var allocs bytes.Buffer
+		return errors.Join(pprof.Lookup("allocs").WriteTo(&allocs, 0),
+			os.WriteFile(filepath.Join(folder, "clients.allocs"), allocs.Bytes(), 0o644), os.WriteFile(filepath.Join(folder, "clients.pprof"), profile.Bytes(), 0o644))
 	}, pprof.StartCPUProfile(&profile)
 }

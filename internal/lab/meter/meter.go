@@ -1,6 +1,6 @@
 // Package meter measures what processes on this machine use, from /proc.
 //
-// Call [Start] when the clock starts, [Meter.Watch] for each process, and [Meter.Stop] while they
+// Call [Start] before the clock starts, [Meter.Watch] for each process, and [Meter.Stop] while they
 // still run. A node that is killed and started again keeps its name: call [Meter.Settle] just before
 // the kill, and Watch again after the start.
 //
@@ -20,6 +20,7 @@ import (
 
 const (
 	sampleEvery = 100 * time.Millisecond
+	sampleRest  = 5                     // times as long as a sample took, or among thousands of processes the meter would keep a core from them
 	tick        = 10 * time.Millisecond // the unit of /proc's times on every Linux
 )
 
@@ -63,10 +64,12 @@ func Start() (*Meter, error) {
 	m.sample()
 	m.countSent()
 	go func() {
-		for sockets := time.NewTimer(socketsEvery); ; {
+		for processes, sockets := time.NewTimer(sampleEvery), time.NewTimer(socketsEvery); ; {
 			select {
-			case <-time.After(sampleEvery):
+			case <-processes.C:
+				began := time.Now()
 				m.sample()
+				processes.Reset(max(sampleEvery, sampleRest*time.Since(began)))
 			case <-sockets.C:
 				m.mu.Lock()
 				began := time.Now()

@@ -89,6 +89,7 @@ func BenchmarkALongBoard(b *testing.B) {
 	scores := make([]*score.Score, 50_000)
 	for i := range scores {
 		scores[i] = summedBrier(r, fmt.Sprint(r.IntN(3000)), 0.1+r.Float64()/20)
+		scores[i].Tally = uint64(i + 1)
 	}
 	b.Run("at once", func(b *testing.B) {
 		for b.Loop() {

@@ -56,6 +56,7 @@
 //	counts    lays the tables out as the vector that a report encrypts
 //	scale     turns features into integers, for the proof of inference
 //	cohort    which hospitals a sum may cover
+//	centred   the integers of the rounds that can follow a sealed final
 //	privacy   the accountant of the privacy budget, and the noise
 //	training  the arithmetic of joint training
 package ledger

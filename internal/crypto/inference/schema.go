@@ -42,6 +42,9 @@ type Schema struct {
 
 	// LongPages doubles most pages, and so halves the points of an enrolment and those that a proof has for it.
 	LongPages bool
+
+	// DerivedPages, unless it is 0, is the page size of the enrolment from which this one derives: see [Pagination.OverOutcomes].
+	DerivedPages int
 }
 
 // Validate says what is wrong with the schema, if anything.
@@ -51,7 +54,7 @@ func (s Schema) Validate() error {
 		return fmt.Errorf("a proof covers 1 to %d features, not %d", MaxFeatures, len(s.Features))
 	case slices.ContainsFunc(s.Features, func(r intmodel.Range) bool { return r.Min > r.Max }):
 		return errors.New("a feature's least value is above its greatest")
-	case len(s.Rows) < 1 || len(s.Rows) > MaxTables:
+	case len(s.Rows) < 1 || (len(s.Rows) > MaxTables && s.DerivedPages == 0):
 		return fmt.Errorf("a proof covers 1 to %d tables, not %d", MaxTables, len(s.Rows))
 	case slices.Min(s.Rows) < 1 || slices.Max(s.Rows) > MaxCells:
 		return fmt.Errorf("a proof can tell 1 to %d kinds of record apart, not %d", MaxCells, s.Rows)
@@ -78,7 +81,7 @@ func (s Schema) EnrolmentSize(records int) (int, error) {
 }
 
 func (s Schema) equal(t Schema) bool {
-	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM && s.LongPages == t.LongPages
+	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM && s.LongPages == t.LongPages && s.DerivedPages == t.DerivedPages
 }
 
 func (s Schema) AppendTo(t *transcript.Transcript) {
@@ -92,6 +95,9 @@ func (s Schema) AppendTo(t *transcript.Transcript) {
 	appendInts(t, "rare", s.Rare...)
 	if s.LongPages {
 		t.Append("long-pages", nil)
+	}
+	if s.DerivedPages != 0 {
+		appendInts(t, "derived-pages", s.DerivedPages)
 	}
 }
 

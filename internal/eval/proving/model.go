@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger/centred"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -37,6 +38,9 @@ type Model struct {
 	Program      *circuit.Program
 	Circuit      *inference.Model
 	ProvedCounts int // how many of a report's ciphertexts, from the first, the proof covers
+
+	// Losses are those of a step of a centred round. Its model has neither a step model of a team's, nor Counted, nor a layout.
+	Losses centred.Losses
 }
 
 // IsPair reports whether it is two models that are compared.

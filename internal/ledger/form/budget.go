@@ -113,6 +113,9 @@ func CheckNoise(spec *wire.ChallengeSpec) error {
 
 // SealCost returns what a tally with noise costs over a cohort of so many hospitals.
 func SealCost(spec *wire.ChallengeSpec, t *wire.Tally, hospitals int) uint64 {
+	if t.Step != nil {
+		return RoundOf(spec, t).Cost(t.NoiseWidth, hospitals)
+	}
 	return WidthOf(spec, t).Cost(Layout(spec).CountsPerRecord(), hospitals)
 }
 

@@ -27,6 +27,9 @@ type Form struct {
 	// Generation is the id of the ledger's in which the tally was read. A report names it, and no rule or proof depends on it.
 	Generation []byte
 
+	// Finalists has those of a step of a centred round, in its order.
+	Finalists []*wire.Tally
+
 	// Sharings is every way in which Key has been shared.
 	Sharings *wire.CollectiveKey
 }
@@ -98,6 +101,9 @@ func (f *Form) Statement() (*tally.Statement, error) {
 func (f *Form) expected() (none tally.SentReport, _ error) {
 	e := f.Enrolment
 	context := f.Context()
+	if f.Tally.Step != nil {
+		return f.expectedOfStep()
+	}
 	if f.Job == nil {
 		if err := CheckWidth(TermsOf(f.Spec, f.Tally), f.Tally.NoiseWidth); err != nil {
 			return none, err
@@ -135,7 +141,7 @@ func (f *Form) expected() (none tally.SentReport, _ error) {
 
 // Plaintext returns all that a report encrypts, given its counts and their [Form.Noise].
 func (f *Form) Plaintext(counts, noise []uint64) []uint64 {
-	if f.Job != nil || !FormatOf(f.Tally).Slack {
+	if f.Job != nil || f.Tally.Step != nil || !FormatOf(f.Tally).Slack {
 		return slices.Concat(counts, noise)
 	}
 	return slices.Concat(counts, ShapeOf(f.Spec, f.Tally).Slack(counts), noise)
@@ -144,11 +150,11 @@ func (f *Form) Plaintext(counts, noise []uint64) []uint64 {
 // MaxNoteBytes bounds what a hospital may keep for itself in a report. That is room for a seed and the places of the most withdrawn records, sealed.
 const MaxNoteBytes = 60 + 4*MaxWithdrawals
 
-// Blob signs a proved report, with its proof of inference if one is due, the coin if that is on a sample, and any note.
-func (f *Form) Blob(hospital *identity.Key, proved, inference []byte, coin *wire.Coin, note []byte) []byte {
+// Blob signs a proved report, with its proof of inference if one is due, the coin if that is on a sample, any note, and a step's commitments.
+func (f *Form) Blob(hospital *identity.Key, proved, inference []byte, coin *wire.Coin, note []byte, outcomes ...[]byte) []byte {
 	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{
 		Tally: f.Tally.Number, TallyId: f.Tally.Id, NoiseWidth: f.Tally.NoiseWidth, AskedAgain: f.Tally.AskedAgain, Generation: f.Generation,
-		Proved: proved, Inference: inference, Coin: coin, Note: note,
+		Proved: proved, Inference: inference, Coin: coin, Note: note, Outcomes: outcomes,
 	}))
 }
 
@@ -166,6 +172,9 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	}
 	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.For(report).Tally.Sampling) != (report.Coin != nil) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, and a coin exactly if that is on a sample")
+	}
+	if len(report.Outcomes) != len(f.Tally.Step.GetFinalists()) {
+		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a commitment for each finalist exactly if it is on a step of a centred round")
 	}
 	if len(report.Note) > MaxNoteBytes {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report's note has at most %d bytes", MaxNoteBytes)

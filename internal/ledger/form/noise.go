@@ -29,6 +29,9 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {
 		return nil
 	}
+	if f.Tally.Step != nil {
+		return DrawNoise(hospital, f.Consortium, f.Tally.Id, WidthOf(f.Spec, f.Tally), counts[len(counts)-RoundOf(f.Spec, f.Tally).Totals():])
+	}
 	layout, width := ShapeOf(f.Spec, f.Tally), WidthOf(f.Spec, f.Tally)
 	own := layout.SumWidths(width)
 	if layout.IsPair() {

@@ -13,6 +13,9 @@ import (
 
 // WidthOf returns the noise of a score's tally.
 func WidthOf(spec *wire.ChallengeSpec, t *wire.Tally) privacy.Width {
+	if t.Step != nil {
+		return privacy.GaussianWidth(t.NoiseWidth)
+	}
 	return counts.Layout{Study: TermsOf(spec, t).Noise.GetStudy()}.Width(t.NoiseWidth)
 }
 

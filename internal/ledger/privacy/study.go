@@ -25,6 +25,26 @@ const (
 // StudyWidth returns the width of a study's counts, where each hospital's noise has this σ.
 func StudyWidth(sigma uint32) Width { return Width(sigma) | gaussian | inUnits }
 
+// GaussianWidth returns the width of sums whose steps are fine enough as they are, where each hospital's noise has this σ.
+func GaussianWidth(sigma uint32) Width { return Width(sigma) | gaussian }
+
+// GaussianCost is the converse of [Sigma]: what a sum costs if each of so many parties adds noise of this σ.
+func GaussianCost(sensitivity, sigma uint64, parties int) uint64 {
+	return gaussianCost(product(sensitivity, sensitivity), sigma, parties)
+}
+
+// gaussianCost is ρ = Δ² / (2 · parties · σ²), given Δ².
+func gaussianCost(squared *big.Int, sigma uint64, parties int) uint64 {
+	if sigma == 0 || parties < 1 {
+		return math.MaxUint64
+	}
+	cost := divideUp(squared.Mul(squared, big.NewInt(costUnit/2)), product(uint64(parties), sigma, sigma))
+	if !cost.IsUint64() {
+		return math.MaxUint64
+	}
+	return cost.Uint64()
+}
+
 // StudyWidthFor is [WidthFor] in a study.
 func StudyWidthFor(cost uint64, tables, hospitals int) Width {
 	least := StudyWidth(MinStudySigma)
@@ -64,12 +84,7 @@ func divideUp(above, below *big.Int) *big.Int {
 }
 
 func (w Width) studyCost(tables, hospitals int) uint64 {
-	sigma := uint64(w.Stated())
-	cost := divideUp(product(uint64(tables), costUnit, StudyUnit, StudyUnit), product(uint64(hospitals-1), sigma, sigma))
-	if !cost.IsUint64() {
-		return math.MaxUint64
-	}
-	return cost.Uint64()
+	return gaussianCost(product(2, uint64(tables), StudyUnit, StudyUnit), uint64(w.Stated()), hospitals-1)
 }
 
 // studyForSums leaves the sums as they are, since a record's steps are fine enough.

@@ -27,6 +27,9 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *form.Form, err error) {
 		return nil, err
 	}
 	f.Sharings = Keys.Must(v, NumberID(v.KeyEpochOf(t)))
+	for _, number := range t.Step.GetFinalists() {
+		f.Finalists = append(f.Finalists, Tallies.Must(v, NumberID(number)))
+	}
 	f.SetTally(t)
 	return f, nil
 }
@@ -39,7 +42,7 @@ func UnderEarlierKey(hospital string) error {
 // Terms returns the terms of a tally. Until it is published, the sharing of its key can change.
 func (v *View) Terms(t *wire.Tally) (terms form.Terms, err error) {
 	defer Catch(&err)
-	terms = form.Terms{Epoch: v.KeyEpochOf(t), Decrypted: v.Decrypted(t), Centred: t.Job != nil}
+	terms = form.Terms{Epoch: v.KeyEpochOf(t), Decrypted: v.Decrypted(t), Centred: t.Job != nil || t.Step.GetKind() == wire.Step_KIND_SUMS}
 	if t.Result != nil {
 		terms.Key, err = v.KeyAsShared(terms.Epoch, t.Result.Sharing)
 	} else {
@@ -52,6 +55,9 @@ func (v *View) Terms(t *wire.Tally) (terms form.Terms, err error) {
 func (v *View) Decrypted(t *wire.Tally) int {
 	if job := v.JobOf(t); job != nil {
 		return v.PlanOf(job).Decrypted(t.Round)
+	}
+	if t.Step != nil {
+		return form.RoundOf(v.SpecOf(t.Panel), t).Totals()
 	}
 	return form.ShapeOf(v.SpecOf(t.Panel), t).Published()
 }

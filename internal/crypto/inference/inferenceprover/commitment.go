@@ -28,6 +28,9 @@ type Commitment struct {
 // Digest returns what the hospital asks a coin for.
 func (c *Commitment) Digest() [32]byte { return c.digest }
 
+// Bytes returns the commitment itself, which every proof of it makes public. They must not be changed.
+func (c *Commitment) Bytes() []byte { return c.encoded }
+
 // Outcomes returns each record's outcome in every table, with the records in the order in which they were enrolled. They must not be changed.
 func (c *Commitment) Outcomes() []uint16 {
 	if placesAreRecords(c.set.Pagination) {
@@ -117,20 +120,10 @@ func (t *TestSet) commitByPlace(workers parallel.Pool, s inference.Subject, outc
 	if err != nil {
 		return nil, err
 	}
-	c, encoded := &Commitment{set: t, model: s.Model, outcomes: outcomes}, make([]byte, 2*len(outcomes))
+	c := &Commitment{set: t, model: s.Model, outcomes: outcomes, blinders: t.outcomeBlinders(s, outcomes)}
 	if !c.fits(s.Model) {
 		return nil, ErrWitness
 	}
-	for place, outcome := range c.outcomes {
-		binary.LittleEndian.PutUint16(encoded[2*place:], outcome)
-	}
-	// The outcomes go in, since two commitments with one blinder would show their difference.
-	h := transcript.New("inference/outcome-blinders")
-	h.Append("seed", t.seed[:])
-	s.AppendTo(h)
-	h.Append("outcomes", encoded)
-	c.blinders = h.Challenges("beta", len(t.Pages))
-
 	points, err := c.commitOutcomes(workers, l)
 	if err != nil {
 		return nil, err
@@ -138,6 +131,19 @@ func (t *TestSet) commitByPlace(workers parallel.Pool, s inference.Subject, outc
 	c.encoded = group.AppendPoints(nil, points)
 	c.digest = s.DigestOf(c.encoded)
 	return c, nil
+}
+
+// outcomeBlinders takes the outcomes by place. They go in, since two commitments with one blinder would show their difference.
+func (t *TestSet) outcomeBlinders(s inference.Subject, outcomes []uint16) []group.Scalar {
+	encoded := make([]byte, 2*len(outcomes))
+	for place, outcome := range outcomes {
+		binary.LittleEndian.PutUint16(encoded[2*place:], outcome)
+	}
+	h := transcript.New("inference/outcome-blinders")
+	h.Append("seed", t.seed[:])
+	s.AppendTo(h)
+	h.Append("outcomes", encoded)
+	return h.Challenges("beta", len(t.Pages))
 }
 
 func (t *TestSet) check(s *inference.Subject) error {

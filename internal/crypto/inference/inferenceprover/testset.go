@@ -66,6 +66,10 @@ func (h *packsInHeap) All() ([]scalars.Limbs, error)        { return h.packs, ni
 
 // EnrolInto is [Enrol] with a store, or nil for the heap.
 func EnrolInto(ctx context.Context, store PackStore, schema inference.Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
+	return enrol(ctx, store, schema, features, rows, seed, workers, func(t *TestSet) []group.Scalar { return t.deriveBlinders(context, rows) })
+}
+
+func enrol(ctx context.Context, store PackStore, schema inference.Schema, features []int32, rows []int, seed [32]byte, workers int, blinders func(*TestSet) []group.Scalar) (*TestSet, error) {
 	p, err := schema.Paginate(len(rows) / max(len(schema.Rows), 1))
 	if err != nil {
 		return nil, err
@@ -81,7 +85,7 @@ func EnrolInto(ctx context.Context, store PackStore, schema inference.Schema, co
 	if err != nil {
 		return nil, err
 	}
-	t.rows, t.blinders = byPlace(t, rows), t.deriveBlinders(context, rows)
+	t.rows, t.blinders = byPlace(t, rows), blinders(t)
 	if store == nil || !store.Reserve(t.Packs()*t.Records) {
 		store = new(packsInHeap)
 		store.Reserve(t.Packs() * t.Records)

@@ -81,9 +81,10 @@ type proofVector struct {
 }
 
 type countVector struct {
-	Table    int   `json:"table"`
-	Rows     []int `json:"rows"`
-	Outcomes []int `json:"outcomes"`
+	Table    int     `json:"table"`
+	Rows     []int   `json:"rows"`
+	Outcomes []int   `json:"outcomes"`
+	Weights  []int64 `json:"weights,omitempty"`
 }
 
 type strideVector struct {

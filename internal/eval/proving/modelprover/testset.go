@@ -86,17 +86,20 @@ func (t *TestSet) Commit(ctx context.Context, form *form.Form, m *proving.Model,
 		return nil, err
 	}
 	r.Outcomes = r.commitment.Outcomes()
-	r.Counts, err = m.Layout.CountOutcomes(t.kinds, r.Outcomes)
-	return r, err
+	return r, r.count()
 }
 
 // Falsified returns the results of a hospital that gives every nth record the next outcome in the last table, and then proves them as well as it can.
+// In a step of a centred round only the first record is false, by n outcomes: a class or a bin for 1, and a weight for the number of bins.
 // It is for testing members.
 func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 	outcomes := slices.Clone(r.Outcomes)
-	tables := r.model.Layout.Tables
-	for i := len(tables) - 1; i < len(outcomes); i += n * len(tables) {
-		outcomes[i] = (outcomes[i] + 1) % uint16(tables[len(tables)-1].Columns)
+	tables, by := len(r.model.Program.Outcomes), 1
+	if r.form.Tally.Step != nil {
+		n, by = len(outcomes), n
+	}
+	for i := tables - 1; i < len(outcomes); i += n * tables {
+		outcomes[i] = uint16((int(outcomes[i]) + by) % r.model.Circuit.Outcomes(tables-1))
 	}
 	r.prove = inferenceprover.ProveUnchecked
 	r.commitment, err = r.set.enrolled.CommitTo(ctx, r.subject, outcomes, 1)
@@ -104,8 +107,7 @@ func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 		return nil, err
 	}
 	r.Outcomes = outcomes
-	r.Counts, err = r.model.Layout.CountOutcomes(r.set.kinds, outcomes)
-	return &r, err
+	return &r, r.count()
 }
 
 // Digest returns what the hospital asks its coin for.

@@ -47,9 +47,9 @@ func WorkOf(m *proving.Model, records int, sampling *wire.Sampling) (Work, error
 func workOf(m *proving.Model, records int, sampling *wire.Sampling, accelerated bool) (Work, error) {
 	work, err := inferenceprover.WorkOf(m.Circuit, records, form.Strides(sampling), m.Assigning(), accelerated)
 	n := time.Duration(records)
-	work.Commit.Serial += n * time.Duration(len(m.Layout.Tables)) * perCount
-	loading := time.Duration(max(len(m.Counted.Features)-fittedFeatures, 0)) * perTenFeatures / 10
-	loading += time.Duration(len(m.Counted.Features)) / checkedInANanosecond
+	work.Commit.Serial += n * time.Duration(len(m.Program.Outcomes)) * perCount
+	loading := time.Duration(max(m.Program.Features-fittedFeatures, 0)) * perTenFeatures / 10
+	loading += time.Duration(m.Program.Features) / checkedInANanosecond
 	evaluation := n * (m.Running() + loading)
 	if most := m.Program.MostEvaluating; most > 0 && most < runtime.GOMAXPROCS(0) { // the other cores are idle
 		evaluation = evaluation / time.Duration(most) * time.Duration(runtime.GOMAXPROCS(0))

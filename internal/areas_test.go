@@ -109,12 +109,11 @@ func TestATeamsProgramIsSmallAndBuildsForEverySystem(t *testing.T) {
 	}
 }
 
-// Whoever trusts a receipt need review only the code that checks it. The browser's program also has the converter, with which
-// it finds a submitted file from its ONNX, and the check then holds that to the submission's hash.
+// Whoever trusts a receipt need review only the code that checks it.
 func TestCheckingAReceiptImportsNeitherRulesNorProvers(t *testing.T) {
 	const inside = module + "internal/"
 	barred := map[string][]string{
-		inside + "verify/...":   {inside + "ledger", inside + "eval/quantize", inside + "eval/proving/admission", inside + "crypto/merkle/merkletree", inside + "host/durable"},
+		inside + "verify/...":   {inside + "ledger", inside + "eval/proving/admission", inside + "crypto/merkle/merkletree", inside + "host/durable"},
 		module + "cmd/verifier": {inside + "ledger"},
 	}
 	for checker, packages := range barred {
@@ -130,11 +129,14 @@ func TestCheckingAReceiptImportsNeitherRulesNorProvers(t *testing.T) {
 	}
 }
 
-// Only what version 1 stored takes an ONNX file to check, so only its frozen packages may need the admission of one.
+// Only what version 1 stored takes an ONNX file to check, so only its packages may need the admission of one, or the converter.
 func TestOnlyOldFormatsBringONNXIntoTheCheckOfAReceipt(t *testing.T) {
+	const admission, converter = module + "internal/eval/model", module + "internal/eval/quantize"
 	for line := range strings.Lines(goTool(t, nil, "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./verify/...")) {
-		if paths := strings.Fields(line); !strings.Contains(paths[0]+"/", "/v1/") && slices.Contains(paths[1:], module+"internal/eval/model") {
-			t.Errorf("%s imports eval/model", paths[0])
+		paths := strings.Fields(line)
+		isForOld := strings.HasSuffix(paths[0], "/v1") || paths[0] == converter
+		if !isForOld && (slices.Contains(paths[1:], admission) || slices.Contains(paths[1:], converter)) {
+			t.Errorf("%s imports eval/model or eval/quantize", paths[0])
 		}
 	}
 }

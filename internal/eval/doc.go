@@ -18,7 +18,7 @@
 //	prepare    makes a submission of that, with its bins
 //	stepmodel  the integer model's file, which is what is submitted, proved and exported
 //	pairfile   the file of two models that are compared
-//	v1         version 1's converter, frozen for its submissions
+//	v1         the integer models of version 1's submissions
 //	proving    ties the proof of inference to a tally; its admission says which models are proved, and its modelprover proves them
 //	sandbox    runs a model that has no proof, with ort in a confined child process
 //	trial      runs a model on a team's own machine, as the hospitals will, before it is submitted

@@ -5,7 +5,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -21,8 +20,9 @@ func ofVersion1(within Limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
+	converted.Tables = layout.Tables
 	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.Version1(within.Of(usualBits), m) }
-	m, err := compiled(program, inference.Masked, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
+	m, err := compiled(program, inference.Masked, spec, layout, converted)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ type curve struct {
 }
 
 var (
-	tanhCurve = saturated(interpolate(math.Tanh, knots(), 14, 14, 1, 1))
+	tanhCurve = interpolate(math.Tanh, knots(), 14, 14, 1, 1)
 	// A GELU is a ReLU plus a small dip, which is all that needs a table.
 	geluCurve     = interpolate(func(x float64) float64 { return exactGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
 	tanhGELUCurve = interpolate(func(x float64) float64 { return tanhGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
@@ -33,20 +33,20 @@ var (
 	}()
 )
 
-const rampBits, leastRampBits = 22, 4
+const rampBits = 22
 
 // ramp has fewer places if it is very steep, as those of an isotonic calibration are. Its sum would not fit otherwise.
 func (n *network) ramp(f form) form {
-	return n.curved(rampCurves[min(max(exponentBelow(f.size, mostSumBits-1), leastRampBits), rampBits)], f)
+	return n.curved(rampCurves[min(max(exponentBelow(f.size.box, mostSumBits-1), n.leastRampBits), rampBits)], f)
 }
 
 // saturated makes a tanh exactly ±1 from where a float64's sigmoid is 1, and no sooner. A soft vote of a very
 // steep curve and a tree then ties where its library does, and nowhere else.
-func saturated(c *curve) *curve {
+func saturated(c curve) *curve {
 	t, end, one := &c.table, nearest(53*math.Ln2/2, c.inBits), int64(1)<<c.outBits
 	t.Cuts, t.Slopes = slices.Concat([]int64{-end}, t.Cuts, []int64{end}), slices.Concat([]int64{0}, t.Slopes, []int64{0})
 	t.Intercepts = slices.Concat([]int64{-one}, t.Intercepts, []int64{one})
-	return c
+	return &c
 }
 
 func exactGELU(x float64) float64 { return x / 2 * (1 + math.Erf(x/math.Sqrt2)) }
@@ -125,7 +125,7 @@ func (s step) leaky(f form, slope float64) form {
 	return s.combine([]form{s.relu(f), s.relu(s.times(f, -1))}, []float64{1, -slope})
 }
 
-func tanh(s step) []element { return s.activate(func(f form) form { return s.curved(tanhCurve, f) }) }
+func tanh(s step) []element { return s.activate(func(f form) form { return s.curved(s.tanh, f) }) }
 
 func gelu(s step) []element {
 	dip := geluCurve
@@ -157,26 +157,26 @@ func (s step) geluOfErf(e element, other form) element {
 		ratio = other.bias / y.bias
 	}
 	rest := s.combine([]form{other, y}, []float64{1, -ratio})
-	if e.gain != e.lift || !(rest.size <= other.size/1024) {
+	if e.gain != e.lift || !(rest.size.box <= other.size.box/1024) {
 		s.fail(notNumbers[erf])
 	}
 	x := s.times(y, math.Sqrt2)
 	product := s.times(s.gelu(geluCurve, x), float64(e.gain*ratio)*math.Sqrt2)
-	return element{form: product}
+	return element{form: s.noisy(product, bound{}.plus(2*e.gain, rest.size))}
 }
 
 func logistic(s step) []element {
-	return s.each(func(_ int, e element) element { return sigmoidOf(s.number(e)) })
+	return s.each(func(_ int, e element) element { return s.sigmoidOf(s.number(e)) })
 }
 
 func exponentials(s step) []element {
 	return s.each(func(_ int, e element) element {
-		return element{kind: exponential, form: s.number(e)}
+		return element{kind: exponential, form: s.noisy(s.number(e), probabilityNoise)}
 	})
 }
 
-func sigmoidOf(logit form) element {
-	return element{kind: sigmoid, form: logit, tanh: new(form)}
+func (n *network) sigmoidOf(logit form) element {
+	return element{kind: sigmoid, form: n.noisy(logit, probabilityNoise), tanh: new(form)}
 }
 
 // complement returns 1 less a sigmoid.
@@ -192,7 +192,7 @@ func (t *tracer) applySigmoid(e element) form {
 		half = -half
 	}
 	if e.tanh.terms == nil {
-		*e.tanh = t.curved(tanhCurve, t.times(e.form, half))
+		*e.tanh = t.curved(t.tanh, t.times(e.form, half))
 	}
 	return t.line(*e.tanh, half, 0.5)
 }
@@ -212,8 +212,13 @@ func clip(s step) []element {
 		f := s.number(e)
 		switch hasLow, hasHigh := low > -math.MaxFloat32, high < math.MaxFloat32; {
 		case hasLow && hasHigh:
+			// Only tracing computes here: the file just compares. But bounds on one side of 0 can be as close as x's own
+			// rounding at that place, and only the charge for x − low shows that at the origin.
+			if low <= 0 && high >= 0 {
+				s.roundoff = wideRoundoff
+			}
 			f = s.line(s.ramp(s.times(s.line(f, 1, -low), 1/(high-low))), high-low, low)
-			f.size = max(-low, high)
+			f.size, s.roundoff = everywhere(max(-low, high)), 0
 		case hasLow:
 			f = s.line(s.relu(s.line(f, 1, -low)), 1, low)
 		case hasHigh:

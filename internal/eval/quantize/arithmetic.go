@@ -32,6 +32,9 @@ func cast(s step) []element {
 		case isReal(s.elem) && s.elem == s.model.TensorType(s.Input[0]):
 		case isReal(s.elem):
 			e.source = s.then(e.source, func(x float64) float64 { return x })
+			if s.model.TensorType(s.Input[0]) != onnx.DataType_FLOAT { // a float64 holds any float32
+				e.form = s.noisy(e.form, roundingError(e.form.size, 0))
+			}
 			if e.kind == constant {
 				e = constantElement(s.castNumber(e.form.bias))
 			}
@@ -40,7 +43,7 @@ func cast(s step) []element {
 			}
 		case e.kind == optional:
 			s.fail(errMissing)
-		case s.elem != onnx.DataType_BOOL && e.source != nil && e.form.size < math.MaxInt32:
+		case s.elem != onnx.DataType_BOOL && e.source != nil && e.form.size.box < math.MaxInt32:
 			e.kind, e.source = truncated, e.source.then(math.Trunc)
 		default:
 			s.fail(errRounds)
@@ -200,11 +203,18 @@ func gemm(s step) []element {
 		results := len(weights) / inputs
 		weights = lists.Pick(weights, places(0, []int{results, inputs}, []int{1, results}))
 	}
+	// Taking a number can apply a sigmoid, which the file did in float32 whatever the type of this sum.
 	numbers, biases := s.numbers(s.in[0]), make([]form, count(s.shape))
 	if len(s.in) > 2 {
 		for i, bias := range s.spread(2) {
 			biases[i] = s.number(bias)
 		}
+	}
+	// The models that hospitals train together add up in float64, and cast each sum back. That cast is charged for the sum's constants,
+	// which a steep function would otherwise use to tell a feature from its float32 with no drift at the origin.
+	if s.OpType == "Gemm" && s.elem == onnx.DataType_DOUBLE && !s.readUncast[s.Output[0]] {
+		s.roundoff = wideRoundoff
+		defer func() { s.roundoff = 0 }()
 	}
 	products := s.products(numbers, weights, inputs)
 	if s.OpType == "Gemm" && s.err == nil {

@@ -103,7 +103,7 @@ func (t *tracer) within(from *source, intervals []intmodel.Interval) element {
 		for _, i := range intervals {
 			steps, signs = append(steps, t.isAbove(from, i.Min-1), t.isAbove(from, i.Max)), append(signs, 1, -1)
 		}
-		t.add(unit{kind: intmodel.Linear, sum: t.combine(steps, signs), whole: true, size: 1})
+		t.add(unit{kind: intmodel.Linear, sum: t.combine(steps, signs), whole: true, size: everywhere(1)})
 		t.sets[key] = len(t.units) - 1
 	}
 	return element{form: t.formOf(t.sets[key]), source: &source{unit: t.sets[key], high: 1, at: func(n int64) float64 { return float64(n) }}}
@@ -119,7 +119,7 @@ func (t *tracer) isAbove(from *source, threshold int64) form {
 	}
 	key := [2]int64{int64(from.unit), threshold}
 	if _, known := t.steps[key]; !known {
-		t.add(unit{kind: intmodel.Step, sum: form{terms: []term{{from.unit, 1}}, bias: float64(-threshold)}, whole: true, size: 1})
+		t.add(unit{kind: intmodel.Step, sum: form{terms: []term{{from.unit, 1}}, bias: float64(-threshold)}, whole: true, size: everywhere(1)})
 		t.steps[key] = len(t.units) - 1
 	}
 	return t.formOf(t.steps[key])
@@ -130,13 +130,14 @@ func (t *tracer) truth(e element) element {
 	if e.test != nil {
 		return t.anyOf(*e.test, e.test.threshold)
 	}
-	return element{form: t.add(unit{kind: intmodel.Step, sum: t.testable(t.minus(e.among[1], e.among[0])), size: 1})}
+	return element{form: t.add(unit{kind: intmodel.Step, sum: t.testable(t.minus(e.among[1], e.among[0])), size: everywhere(1)})}
 }
 
 // testable returns a sum that is about to be compared with a threshold, and fails unless it is made of features and
 // exact tests of them. An activation or a tree gives one value for a whole region of records. If that value is on
 // the threshold, a rounding error decides for all of them at once, where the drift allows only for a threshold that moves a little.
 func (t *tracer) testable(sum form) form {
+	t.comparesSums = true
 	if slices.ContainsFunc(sum.terms, func(term term) bool { return term.unit >= t.features && !t.units[term.unit].whole }) {
 		t.fail(errors.New("it compares what an activation, a tree or a comparison of sums gave, which rounding could change for many records at once; test features, or sums of them"))
 	}
@@ -172,7 +173,9 @@ func compare(mode ensemble.Mode) func(s step, a, b element) element {
 func (t *tracer) contest(a, b element) []form {
 	logit := func(e element) form {
 		if e.kind == constant {
-			return constantForm(logitOf(e.form.bias))
+			// The runtime's sigmoid is off by up to 2.4 roundoffs, and the flatter it is at the threshold, the more of a logit that hides.
+			risk := e.form.bias
+			return t.noisy(constantForm(logitOf(risk)), everywhere(4*roundoff/(risk*(1-risk))))
 		}
 		return e.form
 	}
@@ -206,7 +209,7 @@ func where(s step) []element {
 
 func oneHot(s step) (out []element) {
 	for _, e := range s.in[0].elements {
-		if e.source == nil || !(e.form.size < math.MaxInt32) {
+		if e.source == nil || !(e.form.size.box < math.MaxInt32) {
 			s.fail(errors.New("it encodes something other than one feature"))
 			return nil
 		}

@@ -61,7 +61,7 @@ func conv(s step) (out []element) {
 	if !s.haveConstants(1) {
 		return nil
 	}
-	s.hasConvolution = true
+	s.hasConvolution = s.makesFilters
 	image, weights := s.numbers(s.in[0]), s.in[1]
 	filters, channels, area := weights.shape[0], weights.shape[1], count(s.in[0].shape[2:])
 	windows, perGroup := s.windows(weights.shape[2:]), filters/(s.in[0].shape[1]/channels)
@@ -140,7 +140,7 @@ func mean(n *network, forms []form) form { return n.times(total(n, forms), 1/flo
 func maximum(n *network, forms []form) form {
 	sums := make([]form, len(forms))
 	for i, f := range forms {
-		if len(f.terms) != 1 || f.terms[0].weight != 1 || f.bias != 0 || n.units[f.terms[0].unit].kind != intmodel.ReLU {
+		if len(f.terms) != 1 || f.terms[0].weight != 1 || f.bias != 0 || f.noise != (bound{}) || n.units[f.terms[0].unit].kind != intmodel.ReLU {
 			return greatest(n, forms)
 		}
 		sums[i] = n.units[f.terms[0].unit].sum

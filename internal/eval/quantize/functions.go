@@ -45,15 +45,15 @@ func (s step) function(e element, f function) element {
 		}
 		return f.at(least)
 	})
-	if defined.Min > defined.Max || from == nil || !(e.form.size < math.MaxFloat32/2) {
+	if defined.Min > defined.Max || from == nil || !(e.form.size.box < math.MaxFloat32/2) {
 		s.fail(errNotFinite)
 	}
 	if !s.spend(1 << 16 * (e.source.length + 1) / 4) {
 		return element{}
 	}
 	c := fitCurve(from, defined)
-	integer := s.add(unit{kind: intmodel.Lookup, sum: form{terms: []term{{from.unit, 1}}}, whole: true, curve: c, size: math.Ldexp(c.size, c.outBits)})
-	value := s.add(unit{kind: intmodel.Linear, sum: s.times(integer, math.Ldexp(1, -c.outBits)), size: c.size, bits: leastActivationBits, copies: true})
+	integer := s.add(unit{kind: intmodel.Lookup, sum: form{terms: []term{{from.unit, 1}}}, whole: true, curve: c, size: everywhere(math.Ldexp(c.size, c.outBits))})
+	value := s.add(unit{kind: intmodel.Linear, sum: s.times(integer, math.Ldexp(1, -c.outBits)), size: everywhere(c.size), bits: leastActivationBits, copies: true})
 	return element{kind: e.kind, form: value, source: from}
 }
 

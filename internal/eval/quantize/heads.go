@@ -17,8 +17,13 @@ type head struct {
 	scores []form
 	ranks  []int // of the classes in a tie, or nil if that goes to the first
 	link   stepmodel.Link
+	// tolerance is how much of a score counts as much as 1 in a logit does, in the limits of drift.
+	tolerance float64
+	// isMargin means that its one score decides between two classes, at 0.
+	isMargin bool
 
-	first int // the unit of its first score, once those have been added
+	first int     // the unit of its first score, once those have been added
+	step  float64 // the real number that 1 stands for in a score, once those have been rounded
 }
 
 // readOutputs sets the network's heads. It reads the outputs as [readout.Predict] does.
@@ -35,7 +40,7 @@ func (t *tracer) readOutputs(errorScales []*wire.Scale) {
 			continue
 		}
 		if h.Classes == 0 {
-			t.heads = append(t.heads, t.numberHead(own[0]))
+			t.heads = append(t.heads, t.numberHead(own[0], h))
 			continue
 		}
 		t.heads = append(t.heads, t.classHead(label, own, h))
@@ -45,18 +50,20 @@ func (t *tracer) readOutputs(errorScales []*wire.Scale) {
 	}
 }
 
-func (t *tracer) numberHead(e element) head {
+func (t *tracer) numberHead(e element, wanted model.Head) head {
 	switch e.kind {
 	case sigmoid:
 		return headOf(e.form, stepmodel.Logistic)
 	case exponential:
 		return headOf(e.form, stepmodel.Exponential)
 	}
-	return headOf(t.number(e), stepmodel.Identity)
+	h := headOf(t.number(e), stepmodel.Identity)
+	h.tolerance = max(float64(wanted.Range)/8, 1) // logits mostly lie within ±4
+	return h
 }
 
 func headOf(score form, curve stepmodel.Curve) head {
-	return head{scores: []form{score}, link: stepmodel.Link{Slope: 1, Curve: curve}}
+	return head{scores: []form{score}, link: stepmodel.Link{Slope: 1, Curve: curve}, tolerance: 1}
 }
 
 // curveOfRisk takes whether a score is a risk's logit, or the risk itself.
@@ -79,7 +86,7 @@ func (h *head) integer() intmodel.Head {
 }
 
 func (t *tracer) classHead(label, scores []element, wanted model.Head) head {
-	var h head
+	h := head{tolerance: 1}
 	switch {
 	case label != nil && label[0].test != nil && (scores == nil || label[0].among == nil):
 		h.scores = []form{constantForm(0.5), t.number(label[0])}
@@ -94,7 +101,7 @@ func (t *tracer) classHead(label, scores []element, wanted model.Head) head {
 	case len(h.scores) != wanted.Classes:
 		t.fail(errors.New("its label is not the greatest of a score for each class"))
 	case len(h.scores) == 2:
-		h.scores = []form{t.minus(h.scores[1], h.scores[0])}
+		h.scores, h.isMargin = []form{t.minus(h.scores[1], h.scores[0])}, true
 		if scores != nil {
 			t.setRisk(&h, scores)
 		}

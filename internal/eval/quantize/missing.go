@@ -36,7 +36,7 @@ func (t *tracer) allowMissing(e element, s *wire.Scale) element {
 	e.source.missing = true
 	zeroed := t.moveMissing(e.source, 0)
 	step := scale.Value(&wire.Scale{Decimals: s.Decimals}, 1)
-	t.units[zeroed].size = e.form.size / step
+	t.units[zeroed].size = bound{box: e.form.size.box / step}
 	e.kind, e.form.terms = optional, []term{{zeroed, step}}
 	return e
 }
@@ -46,7 +46,7 @@ func (t *tracer) moveMissing(from *source, to int64) int {
 	key := [2]int64{int64(from.unit), to}
 	if _, known := t.moved[key]; !known {
 		sum := form{terms: []term{{from.unit, 1}, {t.isMissing(from).source.unit, float64(to - from.least())}}}
-		t.add(unit{kind: intmodel.Linear, sum: sum, whole: true, size: float64(max(-from.low, from.high) + 1)})
+		t.add(unit{kind: intmodel.Linear, sum: sum, whole: true, size: everywhere(float64(max(-from.low, from.high) + 1))})
 		t.moved[key] = len(t.units) - 1
 	}
 	return t.moved[key]
@@ -71,11 +71,11 @@ func (s step) derive(a element, change func(form) form, op func(float64) float64
 }
 
 // narrowed bounds an element's size by what the file gives at the ends of its scale. A year is small once it has been
-// centred.
+// centred, and the operations after that round it by little. What it lost on the way stays in its noise.
 func (e element) narrowed() element {
 	if s := e.source; s != nil && !s.tabulated {
-		if size := max(math.Abs(s.at(s.least())), math.Abs(s.at(s.low)), math.Abs(s.at(s.high))); size < e.form.size {
-			e.form.size = size
+		if size := max(math.Abs(s.at(s.least())), math.Abs(s.at(s.low)), math.Abs(s.at(s.high))) + e.form.noise.box; size < e.form.size.box {
+			e.form.size.box = size
 		}
 	}
 	return e

@@ -9,9 +9,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// maxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
+// MaxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
 // A convolution is multiplied out here, though not in its circuit, so a network with one may take more.
-const maxWork, maxConvolvedWork = 1 << 27, 1<<31 - 1
+const MaxWork, maxConvolvedWork = 1 << 27, 1<<31 - 1
 
 const termWork, elementWork = 16, 256
 
@@ -23,12 +23,17 @@ var (
 
 // A network is a model as real numbers. Its methods note the first error in err, and go on with harmless results.
 type network struct {
+	edition
 	units []unit // the features, and then the rest in the order in which the graph needs them
 	heads []head
 
 	// openShare is the share of a deep layer's units that are taken to be above 0 at once.
 	openShare float64
 
+	// roundoff is that of the node which is being traced, or 0 for that of a float32.
+	roundoff float64
+	// comparesSums is whether rounding might decide some comparison.
+	comparesSums   bool
 	hasConvolution bool
 
 	work int64
@@ -51,7 +56,7 @@ type unit struct {
 	// A unit that copies has one term with a weight above 0, and no bias. That weight goes into its step, and is not rounded.
 	copies bool
 
-	size    float64 // that its value usually stays within
+	size    bound   // that its value usually stays within
 	depth   int     // the most ReLUs and curves on the way from a feature, with its own
 	readers readers // once the layers are known
 }
@@ -68,8 +73,8 @@ func (n *network) noteReader(sum form) {
 	for _, t := range sum.terms {
 		u := &n.units[t.unit]
 		r := &u.readers
-		if sum.size > 0 {
-			r.leastSize, r.share = min(cmp.Or(r.leastSize, sum.size), sum.size), max(r.share, min(float64(math.Abs(t.weight)*u.size)/sum.size, 1))
+		if size := sum.size.box; size > 0 {
+			r.leastSize, r.share = min(cmp.Or(r.leastSize, size), size), max(r.share, min(float64(math.Abs(t.weight)*u.size.box)/size, 1))
 		}
 		r.longest = max(r.longest, len(sum.terms))
 	}
@@ -79,7 +84,9 @@ func (n *network) noteReader(sum form) {
 type form struct {
 	terms []term // in order of unit, and none with a weight of 0
 	bias  float64
-	size  float64 // that it usually stays within
+	// The file reaches this number through float32 operations that each round. If they were given
+	// the units' exact values, their result would usually stay within size, and noise bounds its distance from the form's.
+	size, noise bound
 }
 
 type term struct {
@@ -87,11 +94,11 @@ type term struct {
 	weight float64
 }
 
-func constantForm(x float64) form { return form{bias: x, size: math.Abs(x)} }
+func constantForm(x float64) form { return form{bias: x, size: everywhere(math.Abs(x))} }
 
 // spend counts work, and reports whether to go on.
 func (n *network) spend(work int) bool {
-	most := int64(maxWork)
+	most := int64(n.maxWork)
 	if n.hasConvolution {
 		most = maxConvolvedWork
 	}
@@ -131,22 +138,23 @@ func (n *network) relu(f form) form {
 
 // usualSize returns the size of a ReLU of f. In the first hidden layer that is the worst case. Beyond it, worst cases
 // would multiply from layer to layer, so it is the bias plus the root of the sum of the terms' squares, as if they
-// were independent, and a share of them were not 0.
-func (n *network) usualSize(f form) float64 {
+// were independent, and a share of them were not 0. The origin can be far from real records, so there only what no record could cancel counts.
+func (n *network) usualSize(f form) bound {
 	var reach, squares float64
 	depth := 0
 	for _, t := range f.terms {
-		size := float64(math.Abs(t.weight) * n.units[t.unit].size)
+		size := float64(math.Abs(t.weight) * n.units[t.unit].size.box)
 		reach, squares, depth = reach+size, squares+float64(size*size), max(depth, n.units[t.unit].depth)
 	}
+	size := bound{math.Abs(f.bias) + reach, max(f.bias-reach, 0)}
 	if depth > 0 {
-		reach = math.Sqrt(n.openShare * squares)
+		size.box = math.Abs(f.bias) + math.Sqrt(n.openShare*squares)
 	}
-	return math.Abs(f.bias) + reach
+	return size
 }
 
 func (n *network) curved(c *curve, f form) form {
-	return n.hidden(unit{kind: intmodel.Lookup, sum: f, curve: c, size: c.size})
+	return n.hidden(unit{kind: intmodel.Lookup, sum: f, curve: c, size: everywhere(c.size)})
 }
 
 // greater returns the greater of a and b, as b + ReLU(a − b).
@@ -156,7 +164,7 @@ func (n *network) greater(a, b form) form {
 
 // combine returns the sum of factors[i]·forms[i]. Each weight, and the bias, is added up from 0 in that order.
 func (n *network) combine(forms []form, factors []float64) (sum form) {
-	products, magnitude := 0, 0.0
+	products, magnitude := 0, bound{}
 	for i := range forms {
 		if factors[i] != 0 {
 			products += len(forms[i].terms)
@@ -178,11 +186,11 @@ func (n *network) combine(forms []form, factors []float64) (sum form) {
 			n.totals[t.unit] += float64(factor * t.weight)
 		}
 		sum.bias += float64(factor * f.bias)
-		magnitude += float64(math.Abs(factor) * f.size)
+		magnitude = magnitude.plus(factor, f.size)
 	}
-	n.terms = terms
+	sum.noise, n.terms = n.noiseOfSum(forms, factors, terms, magnitude), terms
 	n.collect(&sum, terms)
-	if !(magnitude < math.MaxFloat32/2) {
+	if !(magnitude.box < math.MaxFloat32/2) {
 		n.fail(errNotFinite)
 	}
 	return sum
@@ -192,12 +200,12 @@ func (n *network) combine(forms []form, factors []float64) (sum form) {
 func (n *network) collect(sum *form, terms []term) {
 	n.spend(termWork * len(terms))
 	slices.SortFunc(terms, func(a, b term) int { return a.unit - b.unit })
-	sum.terms, sum.size = make([]term, 0, len(terms)), math.Abs(sum.bias)
+	sum.terms, sum.size = make([]term, 0, len(terms)), sum.noise.plus(1, everywhere(math.Abs(sum.bias)))
 	for _, t := range terms {
 		weight := n.totals[t.unit]
 		n.totals[t.unit], n.touched[t.unit] = 0, false
 		if weight != 0 {
-			sum.terms, sum.size = append(sum.terms, term{t.unit, weight}), sum.size+float64(math.Abs(weight)*n.units[t.unit].size)
+			sum.terms, sum.size = append(sum.terms, term{t.unit, weight}), sum.size.plus(weight, n.units[t.unit].size)
 		}
 	}
 }

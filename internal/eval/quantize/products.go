@@ -25,11 +25,11 @@ func (t *tracer) product(a, b form) form {
 	x, y := t.factor(a), t.factor(b)
 	key := [2]int{min(x, y), max(x, y)}
 	if _, known := t.multiplied[key]; !known {
-		if !(a.size*b.size < math.MaxFloat32/2) {
+		if !(a.size.box*b.size.box < math.MaxFloat32/2) {
 			t.fail(errNotFinite)
 		}
 		factors := slices.Compact([]term{{key[0], 1}, {key[1], 1}})
-		t.hidden(unit{kind: intmodel.Product, sum: form{terms: factors}, size: a.size * b.size})
+		t.hidden(unit{kind: intmodel.Product, sum: form{terms: factors}, size: everywhere(a.size.box * b.size.box)})
 		t.multiplied[key] = len(t.units) - 1
 	}
 	return t.formOf(t.multiplied[key])
@@ -105,7 +105,7 @@ func (r *rounder) roundProduct(unit int) intmodel.Unit {
 
 	p, reach := &r.placed[unit], float64(r.sizeOf(x))*float64(r.sizeOf(y))
 	p.sumStep = float64(r.placed[x].step*r.placed[y].step) / r.multiplier
-	readers, size := r.units[unit].readers, r.units[unit].size
+	readers, size := r.units[unit].readers, r.units[unit].size.box
 	if part := readers.share * readers.leastSize; r.isCoarse(x) || r.isCoarse(y) || min(part, size) > mostProduct || part > mostWeighted {
 		r.fail(errors.New("on the challenge's scales a product in it could be so large that too few digits are left for its usual values; " +
 			"multiply at most two features at a time, clip them first, or ask the organiser for narrower scales"))

@@ -16,6 +16,7 @@ type forest struct {
 	inputs       []int // the units that it tests, in order of first use
 	// largest is the greatest size of a leaf's value, and reach that of a sum of leaves.
 	largest, reach float64
+	noise          []float64 // of each of the file's own sums
 }
 
 // A tree is an [intmodel.Tree] whose leaves are still real numbers.
@@ -50,7 +51,7 @@ func (s step) sums(width int) []form {
 		s.fail(ErrTooLarge)
 		return nil
 	}
-	r := forestReader{s, &forest{width: width}, map[int32]int{}, map[int]bool{}, map[int][]float64{}}
+	r := forestReader{s, &forest{width: width, noise: make([]float64, width)}, map[int32]int{}, map[int]bool{}, map[int][]float64{}}
 	var reaches [intmodel.MaxOutcomes]float64
 	for i := 0; i < len(e.Trees) && s.err == nil; i++ {
 		t := r.readTree(&e.Trees[i])
@@ -61,6 +62,7 @@ func (s step) sums(width int) []form {
 			}
 			reaches[t.first+j] += largest
 			r.largest, r.reach = max(r.largest, largest), max(r.reach, reaches[t.first+j])
+			r.noise[t.first+j] += roundingError(everywhere(reaches[t.first+j]), 0).box
 		}
 		r.trees = append(r.trees, t)
 	}
@@ -73,7 +75,7 @@ func (s step) sums(width int) []form {
 	sums, base := make([]form, width), append(slices.Clone(e.Base), make([]float32, width)...)
 	r.first = len(s.units)
 	for j := range sums {
-		sums[j] = s.line(s.add(unit{kind: intmodel.Forest, forest: r.forest, size: reaches[j]}), 1, float64(base[j]))
+		sums[j] = s.line(s.add(unit{kind: intmodel.Forest, forest: r.forest, size: everywhere(reaches[j])}), 1, float64(base[j]))
 	}
 	return sums
 }
@@ -183,7 +185,7 @@ func (r forestReader) isClearOf(sum form, threshold float64) bool {
 	}
 	margin := f.largest / (1 << 14) // leaves keep 20 bits
 	next, _ := slices.BinarySearch(leaves, threshold-margin)
-	return leaves != nil && (next == len(leaves) || leaves[next] > threshold+margin)
+	return leaves != nil && (!r.tracksNoise || sum.noise.box < margin/2) && (next == len(leaves) || leaves[next] > threshold+margin)
 }
 
 // splitInOrder returns the node for a test of order. A missing value lies below the scale, and so goes left.

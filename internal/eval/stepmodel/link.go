@@ -49,8 +49,8 @@ func (l Link) At(score int64) float64 {
 	}
 }
 
-// before returns what the curve must be given to reach a prediction.
-func (l Link) before(prediction float32) float64 {
+// Before returns what the curve must be given to reach a prediction.
+func (l Link) Before(prediction float32) float64 {
 	switch {
 	case l.Curve == Held || l.Curve == Identity:
 		return float64(prediction)
@@ -73,7 +73,7 @@ func (m *Model) Axis(head int, t target.Table) binfit.Axis {
 	key := func(prediction float32) int64 {
 		cut := labelCut
 		if l.Slope != 0 {
-			x := l.before(prediction)
+			x := l.Before(prediction)
 			if l.Curve == Held && !labelDecides && prediction == threshold {
 				// A risk is a float32, so 2 votes in 100 are not above a threshold of 0.02, though its float32 is below that.
 				x = (x + float64(math.Nextafter32(prediction, 1))) / 2

@@ -153,12 +153,6 @@ func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) 
 	return &stepped, nil
 }
 
-// OfVersion1 returns a model that version 1 converted, with its cuts in it. Its figures were not those of its bins' values,
-// so it is exported without those. It is only for running and for export.
-func OfVersion1(integer *intmodel.Model, links []Link, tables []target.Table) *Model {
-	return &Model{Integer: integer, Links: links, Tables: tables}
-}
-
 // Scores returns, for each head, its first score of each record. The features must be on their scales.
 func (m *Model) Scores(features []int32) [][]int64 {
 	byHead := make([][]int64, len(m.Links))

@@ -5,9 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -36,7 +34,7 @@ func TestEachFileGivesTheIntegerModelThatVersion1Did(t *testing.T) {
 		if v.Edges != nil {
 			spec.Targets[0].Bins, given = uint32(len(v.Edges)+1), binning.Between(v.Edges...)
 		}
-		m := must(Convert(must(model.Admit(v.File, model.TaskOf(spec))), spec.Scales, must(binning.All(target.Tables(spec.Targets), given))...))
+		m := must(OfSubmission(MaxWork, spec, v.File, given))
 		if got := m.Integer.Encode(); !bytes.Equal(got, v.Integer) {
 			t.Errorf("%s: got %x", v.Name, got)
 		}

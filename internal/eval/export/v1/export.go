@@ -1,4 +1,4 @@
-// Package v1 writes the file of a job that began under version 1, so that its receipt still vouches for the same bytes. It is frozen.
+// Package v1 writes the file of a job that began under version 1, so that its receipt still vouches for the same bytes.
 package v1
 
 import (
@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/export"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -59,7 +59,7 @@ func converts(challenge *wire.ChallengeSpec, file []byte) bool {
 	task.MaxBytes, task.MaxCost = 0, 0
 	admitted, err := model.Admit(file, task)
 	if err == nil {
-		_, err = v1.Convert(admitted, challenge.Scales, make([]*binning.Bins, 1+task.Heads[0].Classes)...)
+		_, err = quantize.OfVersion1(quantize.MaxWork, admitted, challenge.Scales)
 	}
 	return err == nil
 }

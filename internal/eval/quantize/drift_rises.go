@@ -1,4 +1,4 @@
-package v1
+package quantize
 
 import (
 	"crypto/sha256"

@@ -1,4 +1,4 @@
-package v1
+package quantize
 
 import (
 	"cmp"
@@ -11,68 +11,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// The file computes in floating point, and the integer model with the file's formulas multiplied
-// out. Where large terms cancel, the two can be unrelated: (x + 2^40) − 2^40 is x in one, and 0 in
-// the other. So tracing keeps a running error bound beside each form, as in Higham's "Accuracy and
-// Stability of Numerical Algorithms", section 3.3, and this file adds up what those do to
-// the scores, together with the integer model's own rounding. docs/reference/models.md says what that does and does not show.
+// Version 1's members converted each submitted file themselves, and refused one whose scores could drift far from its integer model's.
+// The files whose names begin with "drift" are that check, which adds up what the file's noise (see [bound]) and the integer model's own rounding
+// do to the scores. Only [OfVersion1] uses it.
 
-// A bound holds for two sets of records. Most scales are far wider than real records, so a bound
-// for all of the box between their ends is large, and can only be judged beside the scores' spread
-// there. The bound at the origin, where every feature is 0, shows what the file's constants do.
-type bound struct{ box, origin float64 }
-
-func everywhere(x float64) bound { return bound{x, x} }
-
-// plus returns b + |factor|·c.
-func (b bound) plus(factor float64, c bound) bound {
-	factor = math.Abs(factor)
-	return bound{b.box + float64(factor*c.box), b.origin + float64(factor*c.origin)}
-}
-
-func (b bound) max(c bound) bound { return bound{max(b.box, c.box), max(b.origin, c.origin)} }
-
-const (
-	roundoff    = 0x1p-24  // the greatest relative error of one float32 operation
-	leastNormal = 0x1p-126 // below which a processor may put 0 for a float32
-	// wideRoundoff stands for that of a float64. It is 2^16 times the true one, since it must cover tracing's own rounding too.
-	wideRoundoff = 0x1p-37
-)
-
-// probabilityNoise is the difference in logits that a float32 probability near one half cannot show.
-var probabilityNoise = everywhere(8 * roundoff)
-
-// roundingError bounds the error of a sum of so many products, in any order, whose sizes add up to magnitude.
-func roundingError(magnitude bound, products int) bound {
-	return roundingErrorAt(roundoff, magnitude, products)
-}
-
-func roundingErrorAt(roundoff float64, magnitude bound, products int) bound {
-	if magnitude.box == 0 {
-		return bound{}
-	}
-	return bound{}.plus(float64(products+1), everywhere(leastNormal).plus(roundoff, magnitude))
-}
-
-// usualSize returns the size of a ReLU of f. In the first hidden layer that is the worst case. Beyond it, worst cases
-// would multiply from layer to layer, so it is the bias plus the root of the sum of the terms' squares, as if they
-// were independent, and a share of them were not 0. The origin can be far from real records, so there only what no record could cancel counts.
-func (n *network) usualSize(f form) bound {
-	var reach, squares float64
-	depth := 0
-	for _, t := range f.terms {
-		size := float64(math.Abs(t.weight) * n.units[t.unit].size.box)
-		reach, squares, depth = reach+size, squares+float64(size*size), max(depth, n.units[t.unit].depth)
-	}
-	size := bound{math.Abs(f.bias) + reach, max(f.bias-reach, 0)}
-	if depth > 0 {
-		size.box = math.Abs(f.bias) + math.Sqrt(n.openShare*squares)
-	}
-	return size
-}
-
-// Drift says how far a score of the submitted file can be from the integer model's.
-type Drift struct {
+// A drift says how far a score of the submitted file can be from the integer model's.
+type drift struct {
 	// Share is the bound for any record on the scales, as a share of the scores' spread over those.
 	Share float64
 	// Origin is the bound for a record of zeros, in the scores' own units.
@@ -81,58 +25,56 @@ type Drift struct {
 
 // The limits of drift. journal/2027-01-04-two-faced-models.md has what ordinary models reach.
 var (
-	maxDrift       = Drift{Share: 1.0 / 256, Origin: 1.0 / 16}
-	maxHiddenDrift = Drift{Share: 1.0 / 16, Origin: 1.0 / 4} // of a model with a hidden layer
+	maxDrift       = drift{Share: 1.0 / 256, Origin: 1.0 / 16}
+	maxHiddenDrift = drift{Share: 1.0 / 16, Origin: 1.0 / 4} // of a model with a hidden layer
 )
 
 // Scores can be tiny where real records lie, and large elsewhere on wide scales, so that neither limit binds. So a drift
 // at the origin of over leastOriginThatDecides may be at most mostOfNearestGap times the scores' differences near it.
 const leastOriginThatDecides, mostOfNearestGap = 1.0 / 1024, 16
 
-// checkDrift refuses a model whose file could be far from its integer model in any head, and returns the worst drift.
-func (r *rounder) checkDrift() (worst Drift, _ error) {
+// checkDrift refuses a model whose file could be far from its integer model in any head.
+func (r *rounder) checkDrift() error {
 	// Each head takes a pass over the network. Tracing has paid for one.
 	for _, u := range r.order {
 		r.spend(4 * (len(r.heads) - 1) * (1 + len(r.units[u].sum.terms)))
 	}
 	if r.err != nil {
-		return Drift{}, r.err
+		return r.err
 	}
 	p := r.probe()
 	if slices.Max(p.undecided) > probeCount/2 {
-		return Drift{}, errors.New("rounding could decide one of its comparisons for most records. Compare with a threshold that they do not lie on")
+		return errors.New("rounding could decide one of its comparisons for most records. Compare with a threshold that they do not lie on")
 	}
 	for i := range r.heads {
-		drift, err := r.driftOf(&r.heads[i], p)
-		if err != nil {
-			return drift, err
+		if err := r.checkHead(&r.heads[i], p); err != nil {
+			return err
 		}
-		worst = Drift{max(worst.Share, drift.Share), max(worst.Origin, drift.Origin)}
 	}
-	return worst, r.checkRecords(p)
+	return r.checkRecords(p)
 }
 
-func (r *rounder) driftOf(h *head, p *probes) (Drift, error) {
+func (r *rounder) checkHead(h *head, p *probes) error {
 	depth, limit := r.depthOf(h), maxDrift
 	if depth > 0 {
 		limit = maxHiddenDrift
 	}
 	worst := r.totalError(h, p, depth <= 1)
-	drift := Drift{Origin: worst.origin / h.unit}
+	got := drift{Origin: worst.origin / h.tolerance}
 	if worst.box != 0 {
 		// A model that gives every record the same scores has no spread, and then need only keep their order.
-		drift.Share = worst.box / cmp.Or(p.spreadOf(h))
+		got.Share = worst.box / cmp.Or(p.spreadOf(h))
 	}
 	const advice = "Take out large terms that cancel, and very large or very small factors. If it has none, the challenge's scales may be too wide for it, or it may need fewer layers or smaller weights"
 	switch {
-	case !(drift.Share <= limit.Share):
-		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", drift.Share, limit.Share, advice)
-	case !(drift.Origin <= limit.Origin):
-		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", drift.Origin, limit.Origin, advice)
-	case worst.origin > mostOfNearestGap*p.nearestGap(h) && drift.Origin > leastOriginThatDecides:
-		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by far more than its scores do on records with small features. %s", advice)
+	case !(got.Share <= limit.Share):
+		return fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", got.Share, limit.Share, advice)
+	case !(got.Origin <= limit.Origin):
+		return fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", got.Origin, limit.Origin, advice)
+	case worst.origin > mostOfNearestGap*p.nearestGap(h) && got.Origin > leastOriginThatDecides:
+		return fmt.Errorf("rounding could make the file and its integer model differ, by far more than its scores do on records with small features. %s", advice)
 	}
-	return drift, nil
+	return nil
 }
 
 // depthOf returns the most hidden layers on the way to one of a head's scores.
@@ -291,7 +233,7 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 	case u.curve != nil:
 		return u.curve.error
 	case r.placed[index].cap > 0:
-		return max(p.sums[index].most-r.placed[index].cap, 0)
+		return max(p.sums[index].most-float64(float64(r.placed[index].cap)*step), 0)
 	}
 	return 0
 }

@@ -1,4 +1,4 @@
-package v1
+package quantize
 
 import (
 	"math"
@@ -6,8 +6,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
-
-const probeCount = 32
 
 // probes hold what the integer model does on some fixed records, in real numbers.
 type probes struct {
@@ -31,8 +29,6 @@ type probes struct {
 
 const nearestProbes = 3
 
-type extent struct{ least, most float64 }
-
 func (e extent) width() float64 { return e.most - e.least }
 
 func (e *extent) include(x float64, isFirst bool) {
@@ -55,7 +51,7 @@ func (r *rounder) probe() *probes {
 			p.doubts[u] = unit.sum.noise.box + r.ownRounding(u, true).box
 		}
 	}
-	r.integer.Evaluator().Values(probeRecords(r.integer), func(record int, values []int64) {
+	r.integer.Evaluator().Values(driftRecords(r.integer), func(record int, values []int64) {
 		for at, u := range r.order {
 			placed := &r.placed[u]
 			p.values[u].include(float64(values[at])*placed.step/r.multiplier, record == 0)
@@ -75,7 +71,7 @@ func (r *rounder) probe() *probes {
 				if len(scores) > 1 {
 					score -= scores[(c+1)%len(scores)]
 				}
-				difference := float64(score) * r.scoreStep(h) / r.multiplier
+				difference := float64(score) * r.placed[h.first].sumStep / r.multiplier
 				p.differences[h.first+c].include(difference, record == 0)
 				p.nearest[h.first+c].include(difference, record <= probeCount-nearestProbes)
 			}
@@ -103,11 +99,11 @@ func (p *probes) nearestGap(h *head) (gap float64) {
 	return gap
 }
 
-// probeRecords returns records that are drawn evenly from the box. In the second half, neighbouring features
+// driftRecords returns records that are drawn evenly from the box. In the second half, neighbouring features
 // share a draw, as the pixels of an image tend to. The last quarter lie ever nearer to the box's point that is closest to 0.
 // In every third record, a feature that trees test lies just to one side of one of their thresholds,
 // since all of those may lie in a small part of a wide scale.
-func probeRecords(m *intmodel.Model) (features []int32) {
+func driftRecords(m *intmodel.Model) (features []int32) {
 	thresholds := thresholdsOf(m)
 	var state uint64
 	for record := range probeCount {

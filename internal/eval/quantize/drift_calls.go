@@ -1,4 +1,4 @@
-package v1
+package quantize
 
 import (
 	"cmp"
@@ -96,7 +96,7 @@ func (c *closeCalls) isClose(difference int64, drift, moved float64) bool {
 
 // Votes and points often tie, so a tie does not count if the drift is small in the scores' own units.
 func (c *closeCalls) excusesTies(drift, moved float64) bool {
-	return moved == 0 && drift <= c.unit*maxDrift.Origin
+	return moved == 0 && drift <= c.tolerance*maxDrift.Origin
 }
 
 func (c *closeCalls) check(records int) error {

@@ -30,6 +30,10 @@ type head struct {
 func (t *tracer) readOutputs(errorScales []*wire.Scale) {
 	outputs := t.model.Outputs
 	label, scores := t.tensors[outputs.Label].elements, t.tensors[outputs.Scores].elements
+	if scores == nil && (label == nil || outputs.Heads[0].AgainstRest) {
+		t.fail(errors.New("its outputs are constants, which do not depend on the record"))
+		return
+	}
 	for i, h := range outputs.Heads {
 		own := scores
 		if len(outputs.Heads) > 1 {

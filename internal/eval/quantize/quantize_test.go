@@ -240,6 +240,7 @@ var unprovable = map[string]func(graph) string{
 		return g.op("MatMul", g.op("Softmax", g.op("MatMul", g.x, g.matrix(2, wave(6)...))), g.matrix(3, wave(6)...))
 	},
 	"two probabilities that add up": func(g graph) string { return g.op("Sigmoid", g.two(g.x)) },
+	"outputs are constants":         func(g graph) string { return g.op("Identity", g.list(0.3, 0.7)) },
 	"NaN or infinite":               func(g graph) string { return g.op("Div", g.x, g.list(1, 0)) },
 	"Erf other than in a GELU":      func(g graph) string { return g.op("Mul", g.op("Add", g.op("Erf", g.x), g.list(1)), g.two(g.x)) },
 	"into integers": func(g graph) string {

@@ -3,13 +3,10 @@ package tallies
 import (
 	"context"
 	"errors"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -25,9 +22,14 @@ const (
 	smallBatch = 8
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
+	// A member is starved once checks have been waiting for a core for so long without a break.
+	standingQueue = 2 * time.Second
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.
+//
+// Its threads have the usual priority. With a lower one, whatever goes by time would take a full machine from the only work
+// that ends the wait, and the collector would stop the whole member until the kernel had let each of them run.
 type batchVerifier struct {
 	load   *load
 	cores  int
@@ -36,9 +38,9 @@ type batchVerifier struct {
 	wake   chan struct{}        // nudged while a gathering is due
 
 	mu       sync.Mutex
-	underWay int // batches
 	byTally  map[uint64]*gathering
-	due      []*gathering // the oldest tally first, except that one which has had a full batch goes last
+	due      []*gathering // the oldest tally first: see [batchVerifier.take]
+	dueSince time.Time    // when that was last empty
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
@@ -57,6 +59,7 @@ type check struct {
 	inference *proving.Sent
 	tally     uint64          // with whose others it waits; 0 if any others will do
 	linger    time.Duration   // how long it can wait for them
+	isOwed    bool            // a score waits for it, and so there are only so many
 	putsOff   bool            // its remainder is left to the caller
 	moot      <-chan struct{} // if this is closed before a core begins it, it ends with errMoot; may be nil
 	done      chan struct{}
@@ -73,8 +76,8 @@ func newBatchVerifier(load *load, cores int, verify func([]*check)) *batchVerifi
 	return &batchVerifier{load: load, cores: cores, turns: make(chan struct{}, cores), verify: verify, wake: make(chan struct{}, 1), byTally: map[uint64]*gathering{}}
 }
 
-// shareCores has two verifiers take turns on one's cores. A thread that the kernel keeps waiting still holds one of Go's processors,
-// so on a full machine both verifiers' threads together would hold them all, and the member would stand still. Call it before either runs.
+// shareCores has two verifiers take turns on one's cores. Their threads together would otherwise
+// hold all of Go's processors, and the rest of the member would stand still. Call it before either runs.
 func (c *batchVerifier) shareCores(with *batchVerifier) { c.turns = with.turns }
 
 var errMoot = errors.New("this check is no longer needed")
@@ -106,21 +109,20 @@ func (c *batchVerifier) withdraw(g *gathering, job *check) bool {
 	return len(g.checks) < waiting
 }
 
-// limits returns smallBatch, fullBatch, and how many batches may be under way. While a member is starved, no core is idle for
-// a batch's sake, and each thread gets little of one. So it then takes batches of maxBatch, which cost less for each report,
-// and half as many at once, so that they take no more memory.
-func (c *batchVerifier) limits() (small, full, atOnce int) {
+// limits returns smallBatch and fullBatch. While a member is starved no core is idle for a batch's sake,
+// so it then takes batches of maxBatch, which cost less for each report.
+func (c *batchVerifier) limits() (small, full int) {
 	if c.load.isStarved() {
-		return maxBatch, maxBatch, (c.cores + 1) / 2
+		return maxBatch, maxBatch
 	}
-	return smallBatch, fullBatch, math.MaxInt
+	return smallBatch, fullBatch
 }
 
 // join adds a check to its tally's gathering, which falls due when the least patient of its checks does.
 func (c *batchVerifier) join(job *check) *gathering {
 	slack, _ := c.load.slack()
 	linger := max(job.linger, slack/4)
-	_, full, _ := c.limits()
+	_, full := c.limits()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g := c.byTally[job.tally]
@@ -157,59 +159,60 @@ func (c *batchVerifier) fallDue(g *gathering) {
 		if place < 0 {
 			place = len(c.due)
 		}
+		if len(c.due) == 0 {
+			c.dueSince = time.Now()
+		}
 		g.isDue, c.due = true, slices.Insert(c.due, place, g)
 		wait.Nudge(c.wake)
 	}
 }
 
-// take returns the next batch, which is empty if nothing is due.
+// take returns the next batch, which is empty if nothing is due. A tally keeps its place until all that it is owed is checked,
+// so that scores end one after another. It then goes last, so that reports sent again without end hold up no other.
 func (c *batchVerifier) take() (batch []*check) {
-	small, _, atOnce := c.limits()
+	small, _ := c.limits()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.underWay >= atOnce {
-		return nil // the end of one of those wakes a worker
-	}
 	for len(c.due) > 0 && len(batch) < small {
 		g := c.due[0]
 		n := min(len(g.checks), maxBatch-len(batch))
 		batch = append(batch, g.checks[:n]...)
-		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
-		if len(g.checks) > 0 {
-			c.due = append(c.due, g) // so that reports sent again without end hold up no other tally
-		} else {
+		g.checks = slices.Delete(g.checks, 0, n)
+		switch {
+		case len(g.checks) == 0:
+			c.due = slices.Delete(c.due, 0, 1)
 			delete(c.byTally, g.tally)
+		case !slices.ContainsFunc(g.checks, func(job *check) bool { return job.isOwed }):
+			c.due = append(slices.Delete(c.due, 0, 1), g)
 		}
 	}
 	if len(c.due) > 0 {
 		wait.Nudge(c.wake)
 	}
-	c.underWay += min(len(batch), 1)
 	return batch
 }
 
-// finished follows each batch that was taken, unless that was empty.
-func (c *batchVerifier) finished() {
+// backlog returns for how long some check or other has been waiting for a core.
+func (c *batchVerifier) backlog() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.underWay--
-	if len(c.due) > 0 {
-		wait.Nudge(c.wake)
+	if len(c.due) == 0 {
+		return 0
 	}
+	return time.Since(c.dueSince)
 }
 
 func (c *batchVerifier) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for range c.cores {
 		workers.Go(func() {
-			yield()
+			runtime.LockOSThread() // so that the thread's time is that of its checks
 			for wait.On(ctx, c.wake) {
 				c.turns <- struct{}{}
 				if batch := c.take(); len(batch) > 0 {
 					began, used := time.Now(), cputime.Thread()
 					c.verify(batch)
-					c.load.checked(len(batch), cputime.Thread()-used, time.Since(began))
-					c.finished()
+					c.load.checked(len(batch), cputime.Thread()-used, time.Since(began), c.backlog())
 				}
 				<-c.turns
 			}
@@ -237,18 +240,5 @@ func verifyRows(batch []*check) {
 			}
 			close(job.done)
 		}
-	}
-}
-
-// yield gives the calling goroutine a thread of its own, which makes way for the others.
-//
-// Reports come in bursts that fill every core. Go has no priorities, so each step of a vote would wait
-// its turn behind them; blocks would then be slower, and each would set off a larger burst.
-func yield() {
-	runtime.LockOSThread() // for good, so the thread ends with the goroutine
-	const lower = 8
-	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid()); err == nil {
-		// The kernel gives 20 less the nice value. If this is refused, the member is only slower.
-		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 20-priority+lower)
 	}
 }

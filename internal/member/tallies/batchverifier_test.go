@@ -60,7 +60,7 @@ func TestChecksGatherByTally(t *testing.T) {
 	})
 }
 
-func TestAStarvedMemberTakesFewerAndLargerBatches(t *testing.T) {
+func TestAStarvedMemberTakesLargerBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBatchVerifier(&load{lack: greatestLack, lackAt: time.Now()}, 2, nil)
 		for range fullBatch {
@@ -73,13 +73,26 @@ func TestAStarvedMemberTakesFewerAndLargerBatches(t *testing.T) {
 		for range maxBatch {
 			c.join(&check{tally: 2})
 		}
-		if first, second := len(c.take()), len(c.take()); first != maxBatch || second != 0 {
-			t.Fatalf("its batches at once have %d and %d checks", first, second)
+		if first, second := len(c.take()), len(c.take()); first != maxBatch || second != fullBatch+1 {
+			t.Errorf("its batches have %d and %d checks", first, second)
 		}
-		<-c.wake
-		c.finished()
-		if woken, next := len(c.wake), len(c.take()); woken == 0 || next != fullBatch+1 {
-			t.Errorf("the end of a batch wakes %d workers, for %d checks", woken, next)
+	})
+}
+
+func TestAllThatTheOldestTallyIsOwedIsCheckedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBatchVerifier(new(load), 1, nil)
+		for range 3 * maxBatch {
+			c.join(&check{tally: 2, isOwed: true})
+			c.join(&check{tally: 1, isOwed: true})
+		}
+		time.Sleep(time.Second)
+		var order []uint64
+		for c.backlog() == time.Second {
+			order = append(order, c.take()[0].tally)
+		}
+		if !slices.Equal(order, []uint64{1, 1, 1, 2, 2, 2}) {
+			t.Errorf("the batches are of tallies %v", order)
 		}
 	})
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // MakeBusy puts a worker in the state that a rush of proofs of inference does.
-func (w *Worker) MakeBusy() { w.load.checked(1, 24*time.Hour, 24*time.Hour) }
+func (w *Worker) MakeBusy() { w.load.checked(1, 24*time.Hour, 24*time.Hour, 0) }
 
 // PutInDebt charges a hospital for so many false proofs that it is turned away for an hour.
 func (w *Worker) PutInDebt(key []byte) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Checking counts as starved while it gets less than 1/starvedBelow of a core.
+	// Checking counts as starved while it gets less than 1/starvedBelow of a core, or has a standing queue.
 	starvedBelow = 4
 	// A burst may starve it for a moment. What it lacked is forgotten over a few seconds.
 	toleratedLack = 200 * time.Millisecond
@@ -43,8 +43,8 @@ const (
 
 // load is how far behind the consortium is, and whether this member's machine is a reason.
 //
-// Blocks, vouches and polls cost the same however little they carry, run as often as they can, and
-// go before checking and models (see yield). On a machine that is full they would take all of it.
+// Blocks, vouches and polls cost the same however little they carry, and run as often as they can.
+// On a machine that is full they would take much of it.
 // So a member watches what is left for checking, and when that is too little it does those things
 // less often, and keeps hospitals to the oldest tallies. It goes on saving submissions, which costs little
 // and is what a team needs before a deadline.
@@ -70,12 +70,19 @@ type load struct {
 // A queuer is a panel, or one of its teams.
 type queuer struct{ panel, team string }
 
-// checked notes that the check of so many reports needed so long on a core, and took so long in all.
-func (l *load) checked(reports int, needed, took time.Duration) {
+// checked notes that the check of so many reports needed so long on a core, took so long in all, and left a [batchVerifier.backlog].
+func (l *load) checked(reports int, needed, took, backlog time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.window.checked += reports
-	l.lack, l.spent, l.lackAt = min(max(l.lackNow()+took-starvedBelow*needed, 0), greatestLack), l.faded(l.spent)+took, time.Now()
+	if backlog == 0 {
+		l.window.checked += (growth - 1) * reports
+	}
+	lacked := took - starvedBelow*needed
+	if backlog > standingQueue {
+		lacked = took
+	}
+	l.lack, l.spent, l.lackAt = min(max(l.lackNow()+lacked, 0), greatestLack), l.faded(l.spent)+took, time.Now()
 }
 
 func (l *load) lackNow() time.Duration { return l.faded(l.lack) }

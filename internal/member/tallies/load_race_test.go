@@ -10,7 +10,7 @@ import (
 func TestAnyGoroutineMayAskWhetherAMemberIsStarved(t *testing.T) {
 	w := new(Worker)
 	var checking sync.WaitGroup
-	checking.Go(func() { w.load.checked(1, 0, time.Hour) })
+	checking.Go(func() { w.load.checked(1, 0, time.Hour, 0) })
 	w.IsStarved()
 	checking.Wait()
 	if !w.IsStarved() {

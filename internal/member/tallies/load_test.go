@@ -47,7 +47,7 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 	c := membertest.Backlog(10 * leastWindow)
 	l := new(load)
 	for _, want := range []uint64{leastWindow, 11 * leastWindow} {
-		l.checked(1, 0, time.Minute)
+		l.checked(1, 0, time.Minute, 0)
 		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
 		if l.window.tally < want || want == leastWindow && l.window.tally != want {
 			t.Errorf("with a queue of %d the window is %d, not %d", l.queue, l.window.tally, want)
@@ -70,7 +70,7 @@ func TestAStarvedMemberHoldsNoSmallModelBehindBulkyOnes(t *testing.T) {
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Key(first.Team).Sign(c.Trust.ID, bulky)}}, ClockMs: c.At.TimeMs})...)
 	}
 	small, l := c.Save(first.Team, challenge, "small"), new(load)
-	l.checked(1, 0, time.Minute)
+	l.checked(1, 0, time.Minute, 0)
 	lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
 	if own, _ := l.slack(); l.queue != 2*leastWindow+2 || l.window.tally < small || own > 0 {
 		t.Errorf("with a queue of %d, the window ends at %d and blocks are put off by %v", l.queue, l.window.tally, own)
@@ -88,7 +88,7 @@ func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 			}
 		}
 		for range 400 {
-			h.checked = 3 * h.seats
+			h.checked = growth * 3 * h.seats
 			h.over(100, queue+100, false)
 		}
 		if h.tally < queue+100 {
@@ -105,7 +105,7 @@ func TestABurstOnAWidePanelIsLetThroughAFewAtATime(t *testing.T) {
 	for oldest := uint64(11); oldest < 100; oldest++ { // one seal in two seconds
 		h.skipped = 7
 		h.over(oldest, 200, true)
-		if h.tally < oldest+narrowestWindow-1 || h.tally > oldest+2*narrowestWindow {
+		if h.tally < oldest+narrowestWindow-1 || h.tally > oldest+narrowestWindow+3 { // three seals count as recent
 			t.Fatalf("with a queue from %d on, the window is %d", oldest, h.tally)
 		}
 	}
@@ -122,10 +122,13 @@ func TestABurstWaitsForItsFirstChecksButNotForGood(t *testing.T) {
 	if h.tally != narrowestWindow+1 {
 		t.Errorf("after ten seconds with no report, the window is %d", h.tally)
 	}
-	h.checked = 3 * h.seats
-	h.over(1, 100, false)
-	if h.tally != narrowestWindow+1+3*growth {
-		t.Errorf("after three tallies' reports, the window is %d", h.tally)
+	for backlog, want := range map[time.Duration]uint64{0: 3 * growth, time.Millisecond: 3} {
+		l := load{window: h}
+		l.checked(3*h.seats, time.Second, time.Second, backlog)
+		l.window.over(1, 100, false)
+		if l.window.tally != h.tally+want {
+			t.Errorf("after three tallies' reports and with a backlog of %v, the window is %d", backlog, l.window.tally)
+		}
 	}
 }
 
@@ -142,7 +145,7 @@ func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
 	h := window{seats: 40}
 	const perReview, stuckAt = 3, 200 // the peak of a rush, and then a minute without a seal
 	for review := uint64(1); review < stuckAt+240; review++ {
-		h.checked = perReview * (h.seats - 1)
+		h.checked = growth * perReview * (h.seats - 1)
 		h.over(min(review, stuckAt)*perReview, (review+8)*perReview, false)
 		if next := (review + 9) * perReview; review > 8 && h.tally < next {
 			t.Fatalf("at review %d the window is %d, and tally %d comes before the next", review, h.tally, next)
@@ -162,15 +165,25 @@ func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
 		{"another challenge's", true, false, map[string]int{"theirs": longestQueue}},
 	} {
 		l := &load{queue: longestQueue, panels: c.panels, waited: time.Hour}
-		l.checked(1, time.Second, 3*time.Second)
+		l.checked(1, time.Second, 3*time.Second, 0)
 		if c.starved {
-			l.checked(1, time.Millisecond, time.Minute)
+			l.checked(1, time.Millisecond, time.Minute, 0)
 		}
 		if retry := link.RetryAfter(l.room("ours")); retry > 0 != c.busy || retry > longestRetry {
 			t.Errorf("%s: try again in %v", c.what, retry)
 		}
 		if own, most := l.slack(); own > 0 != c.starved || most != longestSlack {
 			t.Errorf("%s: a slack of %v, of at most %v", c.what, own, most)
+		}
+	}
+}
+
+func TestAStandingQueueStarvesAMemberWhoseChecksHaveWholeCores(t *testing.T) {
+	for backlog, want := range map[time.Duration]bool{standingQueue / 2: false, 2 * standingQueue: true} {
+		var l load
+		l.checked(maxBatch, time.Second, time.Second, backlog)
+		if l.isStarved() != want {
+			t.Errorf("with a backlog of %v, starved is %v", backlog, !want)
 		}
 	}
 }
@@ -182,7 +195,7 @@ func TestAMemberIsBusyAsCheckingTakesMoreOfItsCores(t *testing.T) {
 			for range 200 {
 				time.Sleep(100 * time.Millisecond)
 				took := time.Duration(threads * float64(100*time.Millisecond))
-				l.checked(1, took, took)
+				l.checked(1, took, took, 0)
 			}
 			if got := l.isBusy(4); got != want {
 				t.Errorf("with %v threads checking, busy is %v", threads, got)

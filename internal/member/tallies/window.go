@@ -5,7 +5,7 @@ import "cmp"
 // sealsKept is about how many reviews, of which there are four a second, a seal counts as recent for: well over a report's way to the ledger and back.
 const sealsKept = 24
 
-// For each report that it has checked with cores to spare, a member makes room for growth more, and in each review for leastReports.
+// For each report that it has checked a member makes room for another, or for growth more if it has cores to spare. In each review it does so for leastReports.
 const growth, leastReports = 2, 40
 
 // These are in tallies.
@@ -13,7 +13,7 @@ const (
 	leastWindow = 6
 	lookAhead   = 8 // past the newest tally, so that a new one never waits for the next review
 	// On a wide panel those two are as many as have windowReports, down to narrowestWindow. Every hospital holds the model of each in memory.
-	windowReports, narrowestWindow = 2048, 3
+	windowReports, narrowestWindow = 768, 2
 )
 
 // window is the last tally that this member advises hospitals to start on. It never goes back.
@@ -32,7 +32,7 @@ type window struct {
 
 	seats   int // on the panel of the newest tally
 	skipped int // the reviews that have passed it by since the last
-	checked int // reports, since then
+	checked int // the reports for which its checks have made room since then
 }
 
 // advance is for each review. The queue is ledger.View.Queue, and newest the number of the last tally.
@@ -45,7 +45,7 @@ func (h *window) advance(queue []uint64, newest uint64, starved bool) {
 	seats := cmp.Or(h.seats, windowReports) // the first tally of all may be on the widest panel
 	most := max(windowReports/seats, narrowestWindow)
 	if !starved {
-		h.room += growth*h.checked + leastReports*(1+h.skipped)
+		h.room += h.checked + leastReports*(1+h.skipped)
 		h.tally = max(h.tally, min(h.tally+uint64(h.room/seats), newest+uint64(min(lookAhead, most))))
 		h.room %= seats
 	}

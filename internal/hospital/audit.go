@@ -41,6 +41,8 @@ type Finding struct {
 	// Ciphertexts is how many were made again and found the same, of which Lanes are lanes.
 	Ciphertexts int `json:"ciphertexts"`
 	Lanes       int `json:"lanes"`
+	// Steps are the reports of a centred round that was sealed with this finalist in it. They name no team and no model.
+	Steps []*Finding `json:"steps,omitempty"`
 }
 
 // Audit shows that this hospital's part of a score was true. It fetches the sealed report and the
@@ -72,6 +74,43 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	if err != nil {
 		return nil, err
 	}
+	finding, err := r.auditReport(ctx, f)
+	if err != nil || !f.Tally.Carries {
+		return finding, err
+	}
+	steps, err := r.stepsWith(ctx, f)
+	for _, step := range steps {
+		own, err := r.auditReport(ctx, step)
+		if err != nil {
+			return nil, fmt.Errorf("in the centred round: %w", err)
+		}
+		finding.Steps = append(finding.Steps, own)
+	}
+	return finding, err
+}
+
+// stepsWith returns the forms of the steps that have a finalist in them, and whose sealed reports were summed.
+func (r *recounter) stepsWith(ctx context.Context, finalist *form.Form) (steps []*form.Form, _ error) {
+	view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: finalist.Spec.Name}})
+	if err != nil {
+		return nil, err
+	}
+	final, err := view.Final(finalist.Spec.Name)
+	for _, number := range final.GetCentred().GetSteps() {
+		t, finalists, err := r.site.ReadStep(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if len(t.Seal.GetReports()) > 0 && slices.Contains(t.Step.Finalists, finalist.Tally.Number) {
+			step := finalist.OfFinalist(t)
+			step.Finalists = slices.DeleteFunc(finalists, func(own *wire.Tally) bool { return !slices.Contains(t.Step.Finalists, own.Number) })
+			steps = append(steps, step)
+		}
+	}
+	return steps, err
+}
+
+func (r *recounter) auditReport(ctx context.Context, f *form.Form) (*Finding, error) {
 	t := f.Tally
 	place := slices.Index(t.GetSeal().GetCohort(), f.Enrolment.Seat)
 	if place < 0 {
@@ -84,10 +123,6 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	if err != nil {
 		return nil, fmt.Errorf("fetching the report: %w", err)
 	}
-	model, err := r.supplier.FetchModel(ctx, t)
-	if err != nil {
-		return nil, err
-	}
 	set, withdrawn, err := r.enrolledSet(ctx, f)
 	if err != nil {
 		return nil, err
@@ -99,7 +134,7 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	if slices.ContainsFunc(kept.Withdrawn, func(place int) bool { return !slices.Contains(withdrawn, place) }) {
 		return nil, fmt.Errorf("%w: it left out a patient who is not listed as withdrawn", ErrNotTrue)
 	}
-	results, err := r.recount(ctx, set, f, model)
+	results, err := r.run(ctx, set, f)
 	if err != nil {
 		return nil, err
 	}
@@ -107,15 +142,18 @@ func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, e
 	if err != nil {
 		return nil, err
 	}
-	layout := form.ShapeOf(f.Spec, t)
-	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
+	layout, lanes := form.ShapeOf(f.Spec, t), 0
+	if t.Step == nil {
+		lanes = len(counts) - layout.BeforeLanes() - layout.Adjustments()
+	}
+	submission, _ := form.SubmissionOf(t) // its model has been fetched
 	counts = f.Plaintext(counts, f.Noise(set.NoiseKey(t), counts))
 	if err := checkReport(f, report, kept, counts); err != nil {
 		return nil, err
 	}
 	return &Finding{
 		Challenge: f.Spec.Name, Team: t.Team, Tally: t.Number,
-		Model: fmt.Sprintf("%x", wire.Hash(model)), Report: fmt.Sprintf("%x", hash),
+		Model: fmt.Sprintf("%x", submission.GetModel()), Report: fmt.Sprintf("%x", hash),
 		Records: f.Enrolment.Records, Withdrawn: len(kept.Withdrawn), Ciphertexts: len(counts), Lanes: lanes,
 	}, nil
 }
@@ -174,6 +212,26 @@ func (r *recounter) close() {
 	r.pool.Close()
 	r.prover.Close()
 	r.site.Close()
+}
+
+// run fetches and runs a tally's model, or each of a step's finalists.
+func (r *recounter) run(ctx context.Context, set *recordset.Set, form *form.Form) (*recordset.Results, error) {
+	if form.Tally.Step != nil {
+		bins := make(recordset.Bins, len(form.Finalists)*set.Records.Len())
+		for i, finalist := range form.Finalists {
+			results, err := r.run(ctx, set, form.OfFinalist(finalist))
+			if err != nil {
+				return nil, err
+			}
+			bins.Set(i, results)
+		}
+		return set.CountStep(form, bins)
+	}
+	file, err := r.supplier.FetchModel(ctx, form.Tally)
+	if err != nil {
+		return nil, err
+	}
+	return r.recount(ctx, set, form, file)
 }
 
 func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *form.Form, file []byte) (*recordset.Results, error) {

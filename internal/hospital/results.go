@@ -64,15 +64,11 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 	if err != nil {
 		return nil, err
 	}
-	file, err := r.supplier.FetchModel(ctx, t)
-	if err != nil {
-		return nil, err
-	}
 	set, withdrawn, err := r.enrolledSet(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	results, err := r.recount(ctx, set, f, file)
+	results, err := r.run(ctx, set, f)
 	if err != nil {
 		return nil, err
 	}

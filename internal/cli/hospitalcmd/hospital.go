@@ -131,7 +131,8 @@ func (a *app) hospitalAudit() *cobra.Command {
 		Use:   "audit SUBMISSION",
 		Short: "Show, on the hospital's premises, that a past report was true",
 		Long: `Run a submission's model on the enrolled records again, encrypt the counts again, and compare
-every ciphertext with the report that the ledger sealed. No count is printed.`,
+every ciphertext with the report that the ledger sealed. No count is printed. For a finalist in a centred
+round, that round's reports are checked too, which runs every finalist in it.`,
 		Args: cobra.ExactArgs(1),
 	}
 	config, r := configFlag(cmd), timeoutFlag(cmd)
@@ -152,6 +153,9 @@ every ciphertext with the report that the ledger sealed. No count is printed.`,
 				fmt.Fprintf(w, "checked\t%d ciphertexts, of which %d lanes, made again from %d records\n", f.Ciphertexts, f.Lanes, f.Records)
 				if f.Withdrawn > 0 {
 					fmt.Fprintf(w, "left out\t%d of those, whose patients had withdrawn\n", f.Withdrawn)
+				}
+				for _, step := range f.Steps {
+					fmt.Fprintf(w, "centred round\t%d ciphertexts of tally %d were true too, in report %s\n", step.Ciphertexts, step.Tally, step.Report)
 				}
 			})
 		})

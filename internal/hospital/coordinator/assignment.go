@@ -186,7 +186,7 @@ func (a *assignment) isOwed() bool {
 
 func (a *assignment) send(ctx context.Context, report *worker.Report, consent delivery.Consent) error {
 	c := a.coordinator
-	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin, report.Note)
+	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin, report.Note, report.Outcomes...)
 	a.awaitsDisk.Store(true)
 	err := c.witness(a.askedHeight)
 	a.awaitsDisk.Store(false)

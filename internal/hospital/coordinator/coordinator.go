@@ -40,6 +40,8 @@ type History interface {
 	// Witness returns once a height is on disk, in the data folder and outside it.
 	Witness(height uint64) error
 	Hangs() bool
+	// Answer returns once a question is on disk as the only one of its name on a panel, and refuses any other.
+	Answer(panel, name string, question []byte) error
 }
 
 type coordinator struct {

@@ -84,5 +84,6 @@ func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 
 type fakeHistory struct{ hangs bool }
 
-func (fakeHistory) Witness(uint64) error { return nil }
-func (h fakeHistory) Hangs() bool        { return h.hangs }
+func (fakeHistory) Answer(string, string, []byte) error { return nil }
+func (fakeHistory) Witness(uint64) error                { return nil }
+func (h fakeHistory) Hangs() bool                       { return h.hangs }

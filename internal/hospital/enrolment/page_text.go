@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/ledger/centred"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -149,6 +150,8 @@ func (a agreement) risks() (l lines) {
 	if noise := a.terms.Noise; noise != nil && a.isScored() {
 		l.add("A PATIENT, IN PART. All scores on a set together have %s", worstOf(noise.Budget, noise.Delta))
 		l.addIf(a.terms.SealedFinal, "The final spends all of its budget at once, in equal shares among the teams that enter. If only one does, its model has all of it.")
+		l.addIf(a.terms.CentredRound, "If enough teams enter, %d%% of that goes to a centred round. The models are run twice more, and anyone learns two more totals, with noise: "+
+			"how many patients the models disagree on by how much, and each model's error less the mean of all.", centred.LengthsPercent+centred.WeighedPercent)
 		l.addIf(a.terms.SameRecordsAs != "", "That budget is shared with %s, which has the same patients.", a.terms.SameRecordsAs)
 	} else if a.isScored() {
 		l.add("ANY PATIENT. Scores have NO NOISE. A team can read patients' outcomes, and whole records, from them.")

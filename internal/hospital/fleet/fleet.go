@@ -91,7 +91,8 @@ func (f *Fleet) Share(sets []*recordset.Set) {
 // Queue gives a job its place in the order of work, at once. The caller must then call run, which keeps trying
 // until the report is delivered, the model is given up or ctx ends.
 func (f *Fleet) Queue(job worker.Job) (run func(ctx context.Context)) {
-	if job.Form.Job != nil { // a round of training draws its noise as it goes, and runs no team's code
+	// A round of training draws its noise as it goes, and runs no team's code. A step of a centred round needs every finalist's bins in one place.
+	if job.Form.Job != nil || job.Form.Tally.Step != nil {
 		return f.here.Queue(job)
 	}
 	t := f.queue(job, job.IsClaimed())

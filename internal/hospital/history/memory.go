@@ -41,7 +41,7 @@ type Memory struct {
 
 	keptCertificate *wire.Certificate // the one in the folder; after Open, only Guard uses it
 
-	keeping      sync.Mutex // held while the file of what was seen is written
+	keeping      sync.Mutex // held while the file of what was seen is written, or an answer noted
 	syncedHeight uint64     // under keeping: what this process last wrote there
 
 	witnessing      sync.Mutex    // held while the witness is written

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,7 @@ const (
 	retiredFolder  = "retired" // names each challenge that was ever retired
 	rejoinedFolder = "undone"  // has, for each of those that was rejoined since, the ledger's height at that time
 	heededFolder   = "heeded"  // has, for each challenge, the height of each recovery that has retired it
+	answeredFolder = "answers" // has, for each panel, the question of each step of a centred round that it has begun to answer
 
 	// Programs before version 4 wrote these. A mark in the first, or a time in the second, says that the settings had not rejoined.
 	forkedFolder, leftFolder = "forked", "left"
@@ -49,6 +51,21 @@ func (m *Memory) note(content []byte, names ...string) error {
 		return nil
 	}
 	return m.write(content, names...)
+}
+
+// Answer returns once a question is on disk as the only one of its name on a panel. It refuses any other, which would get new noise.
+// A folder that has lost the note relies on the ledger, which asks only one, and on [Memory.Check], which retires the challenge if that may have forgotten it.
+func (m *Memory) Answer(panel, name string, question []byte) error {
+	m.keeping.Lock()
+	defer m.keeping.Unlock()
+	if err := m.note(question, answeredFolder, panel, name); err != nil {
+		return err
+	}
+	noted, err := os.ReadFile(filepath.Join(m.site.Data, answeredFolder, panel, name))
+	if err == nil && !bytes.Equal(noted, question) {
+		err = errors.New("it has been asked another question in this one's place")
+	}
+	return err
 }
 
 // write replaces a file in the data folder. A crash leaves the old one or the new one.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -42,6 +43,8 @@ type Admission struct {
 	Spec  *wire.ChallengeSpec
 	Tally *wire.Tally
 	File  []byte
+	// Step is the form of a step of a centred round. Its file has the finalists' [recordset.Bins].
+	Step *form.Form
 	// With OnlySmall, any other circuit gives [proving.ErrLarge].
 	OnlySmall bool
 	// Losses is how many provers have been lost with this model. Each doubles the time that its steps may take, so a wrong estimate only costs time.
@@ -66,6 +69,10 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 		estimate = toAdmitSmall
 	}
 	request := &ww.Admit{Set: copied.Id, Spec: a.Spec, Tally: a.Tally, OnlySmall: a.OnlySmall}
+	resultsBytes := set.ResultsBytes()
+	if a.Step != nil {
+		request.Step, request.Finalists, resultsBytes = ww.FormOf(a.Step), lists.Map(a.Step.Finalists, withoutOutcome), 2*len(a.File)
+	}
 	answer, work, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Admit{Admit: request}}, a.File, 1, estimate)
 	if answer.GetFailure().GetIsLarge() {
 		err = proving.ErrLarge
@@ -75,7 +82,7 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 		return nil, err
 	}
 	f.sampling, f.work = a.Tally.Sampling, work
-	f.set, f.resultsBytes, f.Bytes = set, set.ResultsBytes(), int(min(answer.GetProverBytes(), MostBytes))
+	f.set, f.resultsBytes, f.Bytes = set, resultsBytes, int(min(answer.GetProverBytes(), MostBytes))
 	return f, nil
 }
 
@@ -90,13 +97,18 @@ func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *form.Form,
 		return nil, err
 	}
 	defer f.Close()
-	request := &ww.Commit{Form: ww.FormOf(form), Cores: uint32(s.Cores), WithResults: true}
-	_, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, s.Cores, time.Minute)
-	if err != nil {
-		return nil, err
-	}
-	results, _, err := recordset.ParseResults(encoded)
+	results, _, err := f.Run(ctx, form, s.Cores, time.Minute)
 	return results, err
+}
+
+// Run is [Proof.Commit] for a model that is not to be proved. It returns the results, and the commitment itself.
+func (f *Proof) Run(ctx context.Context, form *form.Form, cores int, estimate time.Duration) (_ *recordset.Results, commitment []byte, _ error) {
+	request := &ww.Commit{Form: ww.FormOf(form), Cores: uint32(cores), WithResults: true}
+	_, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, cores, estimate+toAdmitSmall)
+	if err != nil {
+		return nil, nil, err
+	}
+	return recordset.ParseResults(encoded)
 }
 
 const mostDoublings = 10

@@ -100,7 +100,7 @@ func (s *server) converse(conn *ww.Conn, files []*os.File) {
 	c := &conversation{server: s, conn: conn, files: files}
 	c.serve()
 	if c.isLarge {
-		c.model, c.results = nil, nil
+		c.model, c.results, c.step = nil, nil, nil
 		runtime.GC() // pools last for one collection
 		debug.FreeOSMemory()
 	}
@@ -118,6 +118,7 @@ type conversation struct {
 	isLarge bool
 	form    form.Form // which the results point to
 	results *modelprover.Results
+	step    *step // or nil
 }
 
 type request struct {
@@ -154,7 +155,7 @@ func (c *conversation) serve() {
 			answer.GetFailure().IsLarge = errors.Is(err, proving.ErrLarge)
 		}
 		_ = c.conn.Send(answer, follows...) // the parent may have hung up
-		if answer.GetDigest() != nil {
+		if answer.GetDigest() != nil && !r.GetCommit().WithResults {
 			_ = c.results.Prepare() // while the parent waits for the coin; proving would meet the same error
 		}
 	}
@@ -186,7 +187,7 @@ func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, fo
 			return nil, nil, err
 		}
 		if is.Commit.WithResults {
-			follows = c.resultsParts()
+			follows = append(c.resultsParts(), c.results.Commitment())
 		}
 		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, follows, nil
 	case *ww.Message_Prove:
@@ -221,6 +222,9 @@ func (c *conversation) admit(a *ww.Admit, file []byte) (err error) {
 		return errors.New("no model can be proved on these records")
 	}
 	c.isLarge = !a.OnlySmall
+	if a.Step != nil {
+		return c.admitStep(a, file)
+	}
 	modelOf := proving.ModelOf
 	if a.OnlySmall {
 		modelOf = proving.SmallModelOf
@@ -240,8 +244,12 @@ func (c *conversation) estimate(t *wire.Tally) (*ww.Message, [][]byte, error) {
 
 func (c *conversation) commit(ctx context.Context, request *ww.Commit) (err error) {
 	c.form, err = request.Form.Parse()
+	set := c.set.Integers
+	if err == nil && c.step != nil {
+		set, err = set.ForStep(ctx, &c.step.form, c.model, c.step.bins, int(request.Cores))
+	}
 	if err == nil {
-		c.results, err = c.set.Integers.Commit(ctx, &c.form, c.model, int(request.Cores))
+		c.results, err = set.Commit(ctx, &c.form, c.model, int(request.Cores))
 	}
 	if err == nil && request.FalsifyEvery > 0 {
 		c.results, err = c.results.Falsified(ctx, int(request.FalsifyEvery))

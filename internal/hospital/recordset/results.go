@@ -111,6 +111,9 @@ func (s *Set) CountPredictions(m Subject, predictions *sandbox.Predictions, judg
 
 // Without returns the counts of a report that leaves out the records at some places, which must rise. For private, see [counts.Layout].
 func (s *Set) Without(form *form.Form, r *Results, withdrawn []int, private bool) ([]uint64, error) {
+	if form.Tally.Step != nil {
+		return s.withoutInStep(form, r, withdrawn)
+	}
 	layout, err := form.Layout()
 	if err != nil {
 		return nil, err
@@ -128,5 +131,5 @@ func (s *Set) Encrypt(form *form.Form, counts []uint64, seed [32]byte) ([]byte, 
 		return nil, err
 	}
 	statement.SplitsSeed = true
-	return tallyprover.SeededReport(form.Key, statement, counts, s.openAnchors(form), seed)
+	return tallyprover.SeededReport(form.Key, statement, counts, s.openAnchors(form)[:len(statement.Anchors)], seed)
 }

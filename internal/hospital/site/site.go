@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -119,6 +120,23 @@ func (s *Site) ReadSelf(ctx context.Context) (*ledger.View, *wire.Hospital, erro
 		return nil, nil, ledger.Revoked(&wire.Party{Name: s.Name})
 	}
 	return view, record, nil
+}
+
+// ReadStep returns a step of a centred round, and all the finalists of its final, whether or not it has them.
+func (s *Site) ReadStep(ctx context.Context, number uint64) (step *wire.Tally, finalists []*wire.Tally, _ error) {
+	view, err := s.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: number}})
+	if err == nil {
+		step, err = view.Tally(number)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	final, err := view.Final(form.ChallengeOf(step.Panel))
+	for _, number := range final.GetTallies() {
+		finalist, unread := view.Tally(number)
+		finalists, err = append(finalists, finalist), cmp.Or(err, unread)
+	}
+	return step, finalists, err
 }
 
 // NoticeRefusal notes an error for [Site.WasRefused], if it says that the ledger has forked or has moved to newer rules.

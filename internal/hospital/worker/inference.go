@@ -44,7 +44,11 @@ func (t *task) compile(ctx context.Context, spec *wire.ChallengeSpec, file []byt
 			return err
 		}
 	}
-	t.proof, err = process.Admit(ctx, t.set, prover.Admission{Spec: spec, Tally: t.form.Tally, File: file, OnlySmall: !t.largeCircuit, Losses: t.losses})
+	admission := prover.Admission{Spec: spec, Tally: t.form.Tally, File: file, OnlySmall: !t.largeCircuit, Losses: t.losses}
+	if t.recalled != nil {
+		admission.Step = &t.form
+	}
+	t.proof, err = process.Admit(ctx, t.set, admission)
 	if errors.Is(err, proving.ErrLarge) {
 		t.largeCircuit = true
 		t.moveTo(schedule.Long)

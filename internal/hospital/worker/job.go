@@ -46,6 +46,9 @@ func (w *Worker) Queue(job Job) (run func(ctx context.Context)) {
 	if job.Form.Job != nil {
 		attempt = t.train
 	}
+	if job.Form.Tally.Step != nil {
+		attempt = t.step
+	}
 	return func(ctx context.Context) {
 		t.persist(ctx, modelMemory, func(ctx context.Context, modelMemory schedule.Room) error {
 			err := attempt(ctx, modelMemory)

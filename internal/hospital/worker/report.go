@@ -59,6 +59,9 @@ func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
 	encrypted, err := t.set.Encrypt(&t.form, t.form.Plaintext(counts, noise), t.seed)
 	note := t.set.SealNote(&t.form, recordset.Note{Seed: t.seed, Withdrawn: withdrawn})
 	report := &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Note: note, Withdrawn: withdrawn}
+	if t.recalled != nil {
+		report.Outcomes = t.recalled.commitments
+	}
 	if t.form.Tally.Proof != nil { // such a draft makes no further report, and its results can be ten times that one's size
 		report.Leaving = func() { draft.Results = nil }
 	}

@@ -45,6 +45,8 @@ type KeyHolder interface {
 	CheckRound() error
 	// RoundSecret returns the secret from which this one round's noise follows.
 	RoundSecret() [32]byte
+	// Finalists returns a job that delivers nothing for each finalist of a step of a centred round, or says why the hospital stays out of that.
+	Finalists(ctx context.Context) ([]Job, error)
 }
 
 // ErrNoCoin means that the members have answered for other results, so every record must be proved.
@@ -70,6 +72,7 @@ type Report struct {
 	Coin      *wire.Coin // that picked its sample, if it has one
 	Note      []byte     // a sealed [recordset.Note]; nil for a round of training
 	Withdrawn []int      // the places of the records that it leaves out
+	Outcomes  [][]byte   // in a step of a centred round, the commitment to each finalist's bins
 	// Leaving, unless it is nil, may be called once [KeyHolder.Deliver] can no longer give [ErrWithdrawal].
 	Leaving func()
 }

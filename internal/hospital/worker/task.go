@@ -42,6 +42,7 @@ type task struct {
 	hasProved    bool             // the same
 	losses       int              // how many attempts have lost their prover
 	lastNeed     int              // the bytes that it last reserved
+	recalled     *recalled        // for a step of a centred round, once it has run the finalists
 }
 
 // persist starts over after any trouble with the machine, so that such trouble never becomes a count.
@@ -155,7 +156,7 @@ func (t *task) fetch(ctx context.Context) (none recordset.Subject, _ error) {
 	if t.moveTo(t.tierForProof(t.expectedProof())) {
 		return none, schedule.ErrChangedTier
 	}
-	file, err := t.coordinator.Model(ctx)
+	file, err := t.model(ctx)
 	if err != nil {
 		return none, err
 	}

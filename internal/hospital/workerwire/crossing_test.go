@@ -10,7 +10,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
-// Training and signing stay on the node, and only a check of a report needs the sharings.
+// Training and signing stay on the node, and only a check of a report needs the sharings. A step's finalists go once, with its admission.
 func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 	crossingtest.Check(t, func(sent *form.Form) *form.Form {
 		sent.Key = tallytest.New(4, 3).Key
@@ -19,5 +19,5 @@ func TestNoFieldIsLostBetweenProcesses(t *testing.T) {
 			t.Error("another key arrives")
 		}
 		return &arrived
-	}, "Key", "Job", "Sharings", "Generation")
+	}, "Key", "Job", "Sharings", "Generation", "Finalists")
 }

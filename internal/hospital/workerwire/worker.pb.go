@@ -931,11 +931,14 @@ func (x *Array) GetBytes() uint64 {
 }
 
 type Admit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Set           string                 `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
-	Spec          *wire.ChallengeSpec    `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Tally         *wire.Tally            `protobuf:"bytes,3,opt,name=tally,proto3" json:"tally,omitempty"`
-	OnlySmall     bool                   `protobuf:"varint,4,opt,name=only_small,json=onlySmall,proto3" json:"only_small,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Set       string                 `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	Spec      *wire.ChallengeSpec    `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Tally     *wire.Tally            `protobuf:"bytes,3,opt,name=tally,proto3" json:"tally,omitempty"`
+	OnlySmall bool                   `protobuf:"varint,4,opt,name=only_small,json=onlySmall,proto3" json:"only_small,omitempty"`
+	// A step of a centred round has these. In place of a model's file comes a byte for each record's bin, finalist by finalist.
+	Step          *Form         `protobuf:"bytes,5,opt,name=step,proto3" json:"step,omitempty"`
+	Finalists     []*wire.Tally `protobuf:"bytes,6,rep,name=finalists,proto3" json:"finalists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,13 +1001,27 @@ func (x *Admit) GetOnlySmall() bool {
 	return false
 }
 
+func (x *Admit) GetStep() *Form {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Admit) GetFinalists() []*wire.Tally {
+	if x != nil {
+		return x.Finalists
+	}
+	return nil
+}
+
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Form  *Form                  `protobuf:"bytes,1,opt,name=form,proto3" json:"form,omitempty"`
 	Cores uint32                 `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
 	// Only a test's lying hospital sets this: see proving.Results.Falsified.
 	FalsifyEvery uint32 `protobuf:"varint,3,opt,name=falsify_every,json=falsifyEvery,proto3" json:"falsify_every,omitempty"`
-	// The results are to follow the digest. Otherwise they come only with the proof, so a node holds none while it waits for a coin.
+	// The results and the commitment are to follow the digest. Otherwise they come only with the proof, so a node holds none while it waits for a coin.
 	WithResults   bool `protobuf:"varint,10,opt,name=with_results,json=withResults,proto3" json:"with_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1593,13 +1610,15 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x05Array\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\rR\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x96\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xf7\x01\n" +
 	"\x05Admit\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\tR\x03set\x120\n" +
 	"\x04spec\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12*\n" +
 	"\x05tally\x18\x03 \x01(\v2\x14.tallyboard.v1.TallyR\x05tally\x12\x1d\n" +
 	"\n" +
-	"only_small\x18\x04 \x01(\bR\tonlySmall\"\x93\x01\n" +
+	"only_small\x18\x04 \x01(\bR\tonlySmall\x12+\n" +
+	"\x04step\x18\x05 \x01(\v2\x17.tallyboard.worker.FormR\x04step\x122\n" +
+	"\tfinalists\x18\x06 \x03(\v2\x14.tallyboard.v1.TallyR\tfinalists\"\x93\x01\n" +
 	"\x06Commit\x12+\n" +
 	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12#\n" +
@@ -1701,16 +1720,18 @@ var file_tallyboard_worker_worker_proto_depIdxs = []int32{
 	6,  // 25: tallyboard.worker.Set.arrays:type_name -> tallyboard.worker.Array
 	17, // 26: tallyboard.worker.Admit.spec:type_name -> tallyboard.v1.ChallengeSpec
 	18, // 27: tallyboard.worker.Admit.tally:type_name -> tallyboard.v1.Tally
-	3,  // 28: tallyboard.worker.Commit.form:type_name -> tallyboard.worker.Form
-	3,  // 29: tallyboard.worker.Prove.form:type_name -> tallyboard.worker.Form
-	3,  // 30: tallyboard.worker.Task.form:type_name -> tallyboard.worker.Form
-	14, // 31: tallyboard.worker.Task.standing:type_name -> tallyboard.worker.Standing
-	3,  // 32: tallyboard.worker.Seed.form:type_name -> tallyboard.worker.Form
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 28: tallyboard.worker.Admit.step:type_name -> tallyboard.worker.Form
+	18, // 29: tallyboard.worker.Admit.finalists:type_name -> tallyboard.v1.Tally
+	3,  // 30: tallyboard.worker.Commit.form:type_name -> tallyboard.worker.Form
+	3,  // 31: tallyboard.worker.Prove.form:type_name -> tallyboard.worker.Form
+	3,  // 32: tallyboard.worker.Task.form:type_name -> tallyboard.worker.Form
+	14, // 33: tallyboard.worker.Task.standing:type_name -> tallyboard.worker.Standing
+	3,  // 34: tallyboard.worker.Seed.form:type_name -> tallyboard.worker.Form
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_worker_worker_proto_init() }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -103,6 +104,9 @@ func (h *rogueHospital) falsify(t *wire.Tally, isSampled bool) (every int, _ err
 	if h.lie() == Misfit {
 		return 0, errors.New("this hospital cannot prove the model")
 	}
+	if by := falseInStep(h.lie(), t.Step); by > 0 {
+		return by, nil
+	}
 	turn := cmp.Or(t.Number, uint64(t.Id[0])) // one that is only announced has no number
 	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || turn%2 == 0) {
 		h.swapped.Delete(string(t.Id))
@@ -113,6 +117,18 @@ func (h *rogueHospital) falsify(t *wire.Tally, isSampled bool) (every int, _ err
 		return 1, nil
 	}
 	return math.MaxInt32, nil
+}
+
+// falseInStep returns by how many outcomes a lie changes one record's in a step of a centred round, or 0.
+func falseInStep(lie workload.Action, step *wire.Step) int {
+	const bins = counts.NoisyBins
+	switch kind := step.GetKind(); {
+	case lie == FalseClass && kind == wire.Step_KIND_LENGTHS, lie == FalseBin && kind == wire.Step_KIND_SUMS:
+		return 1
+	case lie == FalseWeight && kind == wire.Step_KIND_SUMS:
+		return bins
+	}
+	return 0
 }
 
 // recommit returns a commitment to other results, the first time that a member is asked about a tally.

@@ -35,6 +35,10 @@ var Command = []string{"bench", "rogue"}
 // A hospital that is told to cheat does this on tallies with odd numbers.
 const Favour = workload.Favour
 
+// These leave a hospital honest until a centred round. It then gives one record the next class among the lengths, or in the sums
+// one finalist's next bin, or half of its weight for one finalist. The last is for finalists with 32 bins.
+const FalseClass, FalseBin, FalseWeight workload.Action = "false class", "false bin", "false weight"
+
 // Underrate makes a hospital take costly models for 150 times cheaper than they are. It tells no lie:
 // this stands for a hole in the cost model.
 const Underrate workload.Action = "underrate"

@@ -99,7 +99,8 @@ func Weight(work time.Duration, cores int) float64 {
 // FirstTurn places a tally whose team has tasks of so much weight here already.
 // It takes a whole day's quota of heavy ones to set it back all the way, where a round of training and a second score start.
 func FirstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamWeight float64) Turn {
-	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
+	// Those of one block have the same time, and would otherwise go as their models and coins happened to come.
+	saved, allowance := time.UnixMilli(t.Saved.TimeMs).Add(time.Duration(t.Number)), time.Duration(spec.StallMs)*time.Millisecond/3
 	if t.Job != nil || t.Rescores != 0 {
 		teamWeight = ledger.DailyQuota
 	}

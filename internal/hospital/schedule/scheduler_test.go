@@ -210,3 +210,15 @@ func TestASmallModelWaitsForNoBulkyOnesRoom(t *testing.T) {
 		t.Error("the small one waits")
 	}
 }
+
+func TestTheTalliesOfOneBlockGoByTheirNumbers(t *testing.T) {
+	s, saved := New(1), &wire.Moment{TimeMs: time.Now().UnixMilli()}
+	queue := func(number uint64) *Permit {
+		return s.QueueForCores(FirstTurn(&wire.Tally{Number: number, Saved: saved}, ht.Spec("first"), 0), 1, 1)
+	}
+	running, third, second := queue(4), queue(3), queue(2)
+	running.Release()
+	if !second.IsAdmitted() || third.IsAdmitted() {
+		t.Error("a later tally went first, because it had asked first")
+	}
+}

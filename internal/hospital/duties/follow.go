@@ -101,7 +101,9 @@ func (f *Follower) listenAmong(ctx context.Context, members []*site.Member) {
 				m, start := <-unused, time.Now()
 				// Liars can hold every feed open and send no news, which looks like a ledger at rest. So one feed goes round.
 				err := f.listen(ctx, m, feed == 0 && faulty >= maxFeeds)
-				f.site.NoticeRefusal(err)
+				if err != errQuiet && err != errLagging { // which show a busy member: one that has gone back to a snapshot ends its stream
+					f.site.NoticeRefusal(err)
+				}
 				unused <- m
 				if errors.Is(err, errTurnOver) {
 					failures = -1

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,7 @@ import (
 const (
 	processName = "tallyboard-prover"
 	// idleAfter is how long a prover with no new work keeps its spare memory.
-	idleAfter = 10 * time.Second
+	idleAfter = time.Minute
 	// threadBytes is what each thread's stack counts towards the limit on memory.
 	threadBytes = 16 << 20
 	// hugePagesFrom is the room for garbage from which a prover can spare the memory that huge pages waste.
@@ -58,9 +59,10 @@ func init() {
 
 // A server is the prover's own end.
 type server struct {
-	unfit      error     // why it could not confine itself, and so refuses all work
-	sets       sync.Map  // by id, each *recordset.Set
-	rehearsals sync.Pool // of *proving.Rehearsal, which takes 2 MB and is needed only for the first minutes
+	unfit error    // why it could not confine itself, and so refuses all work
+	sets  sync.Map // by id, each *recordset.Set
+	// rehearsal takes 2 MB and is needed only for the first minutes. Making it takes four times as long as running it.
+	rehearsal atomic.Pointer[modelprover.Rehearsal]
 }
 
 // listen returns once the parent has gone.
@@ -276,14 +278,15 @@ func (c *conversation) prove(ctx context.Context, p *ww.Prove) (_ []byte, err er
 }
 
 func (s *server) rehearse(ctx context.Context) (_ *ww.Speed, err error) {
-	rehearsal, isKept := s.rehearsals.Get().(*modelprover.Rehearsal)
-	if !isKept {
+	rehearsal := s.rehearsal.Swap(nil)
+	if rehearsal == nil {
 		rehearsal, err = modelprover.NewRehearsal(ctx)
+		time.AfterFunc(3*time.Minute, func() { s.rehearsal.Store(nil) })
 	}
 	if err != nil {
 		return nil, err
 	}
-	defer s.rehearsals.Put(rehearsal)
+	defer s.rehearsal.Store(rehearsal)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := cputime.Thread()

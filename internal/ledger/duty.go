@@ -38,7 +38,7 @@ func (s *step) oblige(panel string, seat uint32, number uint64) {
 		return
 	}
 	if !owes(hospital) {
-		s.agenda.Owing = append(s.agenda.Owing, hospital.Card.Name)
+		s.agenda.Owing, s.agenda.MarksMs = append(s.agenda.Owing, hospital.Card.Name), append(s.agenda.MarksMs, 0)
 	}
 	if t.Widenings > 0 || t.AskedAgain > 0 {
 		forgetWidth(duty, number)
@@ -61,7 +61,8 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 		duty.GraceMs = 0
 	}
 	if !owes(hospital) {
-		remove(&s.agenda.Owing, hospital.Card.Name)
+		i := slices.Index(s.agenda.Owing, hospital.Card.Name)
+		s.agenda.Owing, s.agenda.MarksMs = slices.Delete(s.agenda.Owing, i, i+1), slices.Delete(s.agenda.MarksMs, i, i+1)
 	}
 	s.stirredTallies[number] = true
 	s.askForDeferred(duty)

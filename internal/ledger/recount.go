@@ -44,7 +44,7 @@ func (s *step) forget(member uint32) {
 		remove(&claim.Proposers, member)
 	}
 	for _, name := range state.Directories.Edit(s.View, state.Only).Hospitals {
-		hospital := state.Hospitals.Must(s.View, name)
+		hospital := s.hospital(name)
 		remove(&hospital.SilentProposers, member)
 		for _, duty := range hospital.Duties {
 			remove(&duty.IdleProposers, member)
@@ -73,7 +73,7 @@ func (s *step) recount() {
 	}
 	// Members repeat these words for as long as they hold.
 	for _, name := range state.Directories.Edit(s.View, state.Only).Hospitals {
-		hospital := state.Hospitals.Must(s.View, name)
+		hospital := s.hospital(name)
 		hospital.LostBy = nil
 		for _, duty := range hospital.Duties {
 			duty.LateVouchers = nil

@@ -115,7 +115,7 @@ func (s *step) vouch(member uint32, vouch *wire.Vouch) error {
 		return err
 	}
 	counted := false
-	for range s.countItems(member, vouch) {
+	for range s.countItems(member, vouch, vouch.Reports) {
 		counted = true
 	}
 	if !counted {
@@ -130,11 +130,12 @@ func errNothingNew() error {
 
 // checkPadding tries a vouch on a scratch copy of the state, until enough of it has counted.
 func (s *step) checkPadding(member uint32, vouch *wire.Vouch) error {
-	counted, all := 0, proto.Size(vouch)
-	if !isPadded(0, all) || s.beginsWithEnoughNews(member, vouch, all) {
+	all := proto.Size(vouch)
+	counted, toTry := s.siftReports(member, vouch, all)
+	if !isPadded(counted, all) {
 		return nil
 	}
-	for item := range s.scratch().countItems(member, vouch) {
+	for item := range s.scratch().countItems(member, vouch, toTry) {
 		counted += proto.Size(item)
 		if !isPadded(counted, all) {
 			return nil
@@ -146,27 +147,23 @@ func (s *step) checkPadding(member uint32, vouch *wire.Vouch) error {
 	return errPadded("vouch")
 }
 
-// beginsWithEnoughNews spares the usual vouch that copy, which grows with the panel. It changes no verdict: reports from different
-// seats or on different tallies that are collecting each count or not, whatever the others do, and whatever offers and jobs come before them.
-func (s *step) beginsWithEnoughNews(member uint32, vouch *wire.Vouch, all int) bool {
-	if len(vouch.FalseReports) > 0 {
-		return false // those go first
-	}
-	counted, seen := 0, map[[2]uint64]bool{}
-	for i, ref := range vouch.Reports {
+// siftReports spares the usual vouch a copy of its tallies' reports, which grows with the panel. It returns the bytes of some that count, and those that
+// only a trial can judge. It changes no verdict: reports from different seats or on different tallies that are collecting each count or not,
+// whatever the others do, and whatever offers and jobs come before them.
+func (s *step) siftReports(member uint32, vouch *wire.Vouch, all int) (counted int, toTry []*wire.ReportRef) {
+	seen := map[[2]uint64]bool{}
+	for i := 0; i < len(vouch.Reports) && isPadded(counted, all); i++ {
+		ref := vouch.Reports[i]
 		place := [2]uint64{ref.Tally, uint64(ref.Seat)}
-		if seen[place] {
-			return false
-		}
-		seen[place] = true
-		if t, _, _ := s.locate(ref); t != nil && t.Seal == nil && isNews(state.Progresses.Edit(s.View, state.NumberID(t.Number)), member, ref) {
+		switch t, _, duty := s.locate(ref); {
+		case len(vouch.FalseReports) > 0 || seen[place] || (t.GetSeal() != nil && WantsLate(duty, s.SpecOf(t.Panel), s.faulty, t.Number)):
+			return 0, vouch.Reports
+		case t != nil && t.Seal == nil && isNews(state.Progresses.Edit(s.View, state.NumberID(t.Number)), member, ref):
 			counted += proto.Size(&wire.Vouch{Reports: vouch.Reports[i : i+1]})
 		}
-		if !isPadded(counted, all) {
-			return true
-		}
+		seen[place] = true
 	}
-	return false
+	return counted, nil
 }
 
 // scratch returns a step whose changes are thrown away.
@@ -177,7 +174,7 @@ func (v *View) scratch() *step { return newStep(&View{v.Scratch()}) }
 func (v *View) Trim(member uint32, vouch *wire.Vouch) (_ *wire.Vouch, err error) {
 	defer state.Catch(&err)
 	trimmed := new(wire.Vouch)
-	for item := range v.scratch().countItems(member, vouch) {
+	for item := range v.scratch().countItems(member, vouch, vouch.Reports) {
 		proto.Merge(trimmed, item)
 	}
 	if len(trimmed.Offers) > 0 {
@@ -186,8 +183,8 @@ func (v *View) Trim(member uint32, vouch *wire.Vouch) (_ *wire.Vouch, err error)
 	return trimmed, nil
 }
 
-// countItems applies a vouch as far as it is read, and yields each item that counts, as a vouch of its own.
-func (s *step) countItems(member uint32, vouch *wire.Vouch) iter.Seq[*wire.Vouch] {
+// countItems applies a vouch, with these of its reports, as far as it is read, and yields each item that counts, as a vouch of its own.
+func (s *step) countItems(member uint32, vouch *wire.Vouch, reports []*wire.ReportRef) iter.Seq[*wire.Vouch] {
 	return func(yield func(*wire.Vouch) bool) {
 		for i, ref := range vouch.Offers {
 			if s.vouchOffer(member, ref, vouch.ClockMs) && !yield(&wire.Vouch{Offers: vouch.Offers[i : i+1]}) {
@@ -204,8 +201,8 @@ func (s *step) countItems(member uint32, vouch *wire.Vouch) iter.Seq[*wire.Vouch
 				return
 			}
 		}
-		for i, ref := range vouch.Reports {
-			if s.vouchReport(member, ref) && !yield(&wire.Vouch{Reports: vouch.Reports[i : i+1]}) {
+		for i, ref := range reports {
+			if s.vouchReport(member, ref) && !yield(&wire.Vouch{Reports: reports[i : i+1]}) {
 				return
 			}
 		}

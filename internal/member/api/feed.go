@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -98,16 +96,12 @@ func (api hospitalAPI) feedDuties(ctx context.Context, name string, send func(*w
 type dutyFeed struct {
 	hospital string
 	roster   uint32                  // the feed has carried the handovers up to this epoch
-	record   []byte                  // as gist gives it
+	record   []byte                  // encoded
 	owed     map[uint64]form.Attempt // for each tally, the width to which its noise has been raised, or 0
 	newest   uint64                  // of those
 	window   uint64
 	sent     time.Time
 	next     time.Time // when to look again, even if the record stays as it is
-
-	// signOfLifeMs is the least of those for the first so many duties. Duties are only ever added.
-	signOfLifeMs uint32
-	duties       int
 }
 
 // read reads the hospital's record and its new tallies, and reports whether they are due to be sent.
@@ -119,12 +113,9 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	if record.Revoked {
 		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
 	}
-	gist, err := f.gist(v, record)
-	if err != nil {
-		return false, err
-	}
-	owed, hasChanged := f.owed, !bytes.Equal(gist, f.record)
-	if hasChanged { // and not only in its timers, as it does with every block
+	encoded := wire.Encode(record)
+	owed, hasChanged := f.owed, !bytes.Equal(encoded, f.record)
+	if hasChanged {
 		owed, due, err = f.readOwed(v, record)
 		if err != nil {
 			return false, err
@@ -137,7 +128,7 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	if !due && time.Now().Before(f.next) {
 		return false, nil
 	}
-	f.record, f.owed, f.window, f.newest = gist, owed, window, 0
+	f.record, f.owed, f.window, f.newest = encoded, owed, window, 0
 	for number := range owed {
 		f.newest = max(f.newest, number)
 	}
@@ -165,30 +156,4 @@ func (f *dutyFeed) readOwed(v *ledger.View, record *wire.Hospital) (owed map[uin
 		}
 	}
 	return owed, anyIsNew, nil
-}
-
-// gist encodes a record without the timers that the hospital need not act on yet. Those run with every
-// block, and each state proof costs every hospital that owes a report a quorum of signatures.
-func (f *dutyFeed) gist(v *ledger.View, record *wire.Hospital) ([]byte, error) {
-	if f.duties == 0 {
-		f.signOfLifeMs = math.MaxUint32
-	}
-	for ; f.duties < len(record.Duties); f.duties++ {
-		challenge, err := v.Challenge(form.ChallengeOf(record.Duties[f.duties].Panel))
-		if err != nil {
-			return nil, err
-		}
-		f.signOfLifeMs = min(f.signOfLifeMs, ledger.SignOfLifeMs(challenge.Spec))
-	}
-	record = proto.CloneOf(record)
-	if record.SilentMs < f.signOfLifeMs {
-		record.SilentMs = 0
-	}
-	for _, duty := range record.Duties {
-		if len(duty.IdleProposers) == 0 {
-			duty.IdleMs = 0
-		}
-		duty.OverrunMs = 0
-	}
-	return wire.Encode(record), nil
 }

@@ -15,6 +15,10 @@ import (
 // passOnWithin is how long members have to pass on the fragments that they have acknowledged.
 const passOnWithin = time.Second
 
+// timeForEachMember beyond the twelfth is how long whole copies may take among a crowd of hospitals. Each of 100 members
+// would otherwise pass on and receive 89,000 fragments for one score of 900 hospitals.
+const timeForEachMember = 250 * time.Millisecond
+
 // A dispersal takes one fragment of a report to each member. It is safe for concurrent use.
 //
 // Fragments need none of the reports' credit, or each member's progress would depend on all the others'. So that a backlog
@@ -59,7 +63,11 @@ func (d *delivery) plan() parcel {
 	// Roots are nearly as long as the report. They spare a starved member more than fragments cost it, so they then go in those if need be.
 	inCopies := 2*len(report) <= forEach
 	inFragments := !inCopies && starved > faulty && !d.isSparing && 3*len(report) <= room
-	goesWhole := inCopies || (len(report) <= forEach && !inFragments) || (crowded > faulty && len(report)*members <= fragments.CrowdedWholeBytes)
+	amongCrowd := fragments.CrowdedWholeBytes
+	if wide, _ := d.uplink.room(time.Duration(members-12) * timeForEachMember); !d.isSparing {
+		amongCrowd = max(amongCrowd, wide)
+	}
+	goesWhole := inCopies || (len(report) <= forEach && !inFragments) || (crowded > faulty && len(report)*members <= amongCrowd)
 	if !goesWhole && d.code != nil && d.code.Suits(len(report)) && reached >= d.code.Needed() {
 		var roots []byte
 		if inFragments {

@@ -134,10 +134,18 @@ func weighed(bytes *atomic.Int64, next call) call {
 }
 
 func TestAShortReportGoesWholeOnlyIfAnHonestMemberIsCrowded(t *testing.T) {
-	const members, short = 12, fragments.CrowdedWholeBytes / 12
-	for _, c := range []struct{ crowded, size, wholes int }{{3, short, 0}, {4, short, members}, {members, short + 1, 0}} {
+	const short = fragments.CrowdedWholeBytes / 12
+	for _, c := range []struct {
+		members, crowded, size, wholes int
+		rate                           float64
+		isSparing                      bool
+	}{
+		{12, 3, short, 0, 0, false}, {12, 4, short, 12, 0, false}, {12, 12, short + 1, 0, 0, false},
+		{100, 33, short, 0, 0, false}, {100, 34, short, 100, 0, false}, {100, 34, short, 0, 32_000, false}, {100, 34, short, 0, 0, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			var wholes atomic.Int64
+			members := c.members
 			b := broadcasterTo(t, slices.Repeat([]call{func(_ context.Context, request *wire.Request) error {
 				if request.GetReport() != nil {
 					wholes.Add(1)
@@ -145,12 +153,13 @@ func TestAShortReportGoesWholeOnlyIfAnHonestMemberIsCrowded(t *testing.T) {
 				return nil
 			}}, members)...)
 			b.present().code, b.coded = fragments.CodeFor(members), fair.NewRates(2*short, 2*short)
+			b.uplink.rate, b.isSparing = c.rate, c.isSparing
 			for _, r := range b.present().routes[:c.crowded] {
 				r.stream.(*pipe).answers <- &wire.Answers{Credit: testCredit, Crowded: true}
 			}
 			synctest.Wait()
 			if err := b.Deliver(t.Context(), 1, make([]byte, c.size), notOwed, Consent{}); err != nil || int(wholes.Load()) != c.wholes {
-				t.Errorf("with %d crowded members, %d bytes went whole to %d: %v", c.crowded, c.size, wholes.Load(), err)
+				t.Errorf("%+v: it went whole to %d: %v", c, wholes.Load(), err)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -22,35 +23,68 @@ type Receipt struct {
 	CheckTime time.Duration `json:"-"`
 }
 
-// Receipt returns the receipt of a published submission. A score never changes,
-// so the receipt may rest on a checkpoint older than the client's Height.
+// Receipt returns the receipt of a published submission, with its proofs of inference only if the client holds the model.
+// A score never changes, so the receipt may rest on a checkpoint older than the client's Height.
 func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
-	return c.receipt(ctx, id, func(t *wire.Tally) ([][]byte, error) {
-		return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports(), true)
-	})
+	if c.holdsAnyModel() { // only the receipt's outline says whether that is this submission's
+		r, err := c.receipt(ctx, &wire.ReceiptRequest{Submission: id}, c.reportsIfHeld)
+		if err != errNotHeld {
+			return r, err
+		}
+	}
+	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id, WithoutInference: true}, c.sealedReports(true))
+}
+
+// ReceiptWithInference is [Client.Receipt] for one that has those proofs in any case, for somebody else to check.
+func (c *Client) ReceiptWithInference(ctx context.Context, id []byte) (*Receipt, error) {
+	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id}, c.sealedReports(false))
 }
 
 // ShortReceipt is [Client.Receipt] for a short one, which takes the hospitals' proofs on the members' word.
 func (c *Client) ShortReceipt(ctx context.Context, id []byte) (*Receipt, error) {
-	return c.receipt(ctx, id, nil)
+	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id, Short: true}, nil)
 }
 
-// receipt asks for a receipt in outline and without its reports, which a function gives. With none, it asks for a short one.
-func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tally) ([][]byte, error)) (*Receipt, error) {
-	roster, short := c.Trust().Epoch(), reports == nil
-	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Outline: !short, Short: short}
+// A reportSource gives the reports of a receipt in outline.
+type reportSource func(context.Context, *outline) ([][]byte, error)
+
+func (c *Client) sealedReports(withoutInference bool) reportSource {
+	return func(ctx context.Context, o *outline) ([][]byte, error) {
+		return c.reports(ctx, &link.Pieces{WithoutInference: withoutInference}, o.tally.Number, o.tally.GetSeal().GetReports(), true)
+	}
+}
+
+var errNotHeld = errors.New("the client does not hold this submission's model")
+
+func (c *Client) reportsIfHeld(ctx context.Context, o *outline) ([][]byte, error) {
+	if submission, err := form.SubmissionOf(o.tally); err == nil && o.tally.Proof != nil && c.HeldModel(o.spec, submission.Model) == nil {
+		return nil, errNotHeld
+	}
+	return c.sealedReports(false)(ctx, o)
+}
+
+// receipt asks for a receipt in outline and without its reports, unless it is a short one.
+func (c *Client) receipt(ctx context.Context, request *wire.ReceiptRequest, reports reportSource) (*Receipt, error) {
+	roster, id := c.Trust().Epoch(), request.Submission
+	request.MinHeight, request.WithoutReports, request.Outline = c.Height(), true, !request.Short
 	fetched, err := ask(ctx, c, &c.downloads,
 		outlineGetter(request),
 		func(blob *wire.Blob) (checked *Receipt, _ error) {
-			if short {
+			if request.Short {
 				return c.verify(blob.Data, id, roster, true)
 			}
 			err := c.complete(ctx, blob.Data, id, reports, func(whole []byte) (err error) {
 				checked, err = c.verify(whole, id, roster, false)
 				return err
 			})
+			if err == errNotHeld {
+				return nil, nil // which is no fault of the member's
+			}
 			return checked, err
 		})
+	if err == nil && fetched == nil {
+		return nil, errNotHeld
+	}
 	if err == nil {
 		err = c.witness(ctx, fetched.mark())
 	}

@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"time"
-
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // TeachDownloads makes the client take downloads to last so long, as a run of slow answers would.
@@ -14,8 +12,8 @@ func (c *Client) TeachDownloads(typical time.Duration) { c.downloads.typical.Sto
 func (c *Client) TakeAsWide(bytes int) { c.ordinaryPanel = bytes }
 
 // Complete gives use a receipt with the records that its outline lacks, and without its reports.
-func (c *Client) Complete(ctx context.Context, outline, id []byte, use func([]byte) error) error {
-	return c.complete(ctx, outline, id, func(*wire.Tally) ([][]byte, error) { return nil, nil }, use)
+func (c *Client) Complete(ctx context.Context, encoded, id []byte, use func([]byte) error) error {
+	return c.complete(ctx, encoded, id, func(context.Context, *outline) ([][]byte, error) { return nil, nil }, use)
 }
 
 // IsNearest reports whether the member in this place has won the last race.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
@@ -40,6 +41,7 @@ type outline struct {
 	*merkle.Outline
 	certificate *wire.Certificate
 	tally       *wire.Tally
+	spec        *wire.ChallengeSpec
 	isWide      bool
 }
 
@@ -59,8 +61,8 @@ func (c *Client) openOutline(w *wire.StateProof, number uint64, id []byte) (*out
 	if t == nil || !bytes.Equal(t.Id, id) || slices.ContainsFunc(stored.Keys, isForeign) {
 		return nil, errAnotherReceipt
 	}
-	size, err := receipt.PanelBytes(view.View, t)
-	return &outline{stored, w.Certificate, t, size > c.ordinaryPanel}, err
+	spec, size, err := receipt.PanelBytes(view.View, t)
+	return &outline{stored, w.Certificate, t, spec, size > c.ordinaryPanel}, err
 }
 
 // fill returns the whole state proof. It fetches only the records that no earlier one had.
@@ -105,7 +107,7 @@ func outlineGetter(request *wire.ReceiptRequest) func(context.Context, *member) 
 }
 
 // complete adds its pieces to a receipt in outline, and gives the whole to check. It asks for none until a quorum is known to have named it.
-func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(*wire.Tally) ([][]byte, error), check func(whole []byte) error) error {
+func (c *Client) complete(ctx context.Context, encoded, id []byte, reports reportSource, check func(whole []byte) error) error {
 	r, err := wire.Decode[wire.Receipt](encoded)
 	if err != nil {
 		return err
@@ -125,11 +127,18 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 			<-c.wideCheck
 		}()
 	}
-	r.StateProof, err = c.fill(ctx, o)
-	if err == nil && len(r.Reports) == 0 {
-		r.Reports, err = reports(o.tally)
-	}
-	if err != nil {
+	fetches, fetching := errgroup.WithContext(ctx)
+	fetches.Go(func() (err error) {
+		r.StateProof, err = c.fill(fetching, o)
+		return err
+	})
+	fetches.Go(func() (err error) {
+		if len(r.Reports) == 0 {
+			r.Reports, err = reports(fetching, o)
+		}
+		return err
+	})
+	if err := fetches.Wait(); err != nil {
 		return err
 	}
 	r.Reports = receipt.Abridge(r.Reports)
@@ -144,7 +153,7 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 // isWary is as in [link.Download].
 func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64, hashes [][]byte, isWary bool) ([][]byte, error) {
 	return c.download(ctx, wanted{pieces: pieces, isWary: isWary, hashes: hashes, procedure: wireconnect.PublicServiceGetReportsProcedure, request: func(places []int) proto.Message {
-		return &wire.ReportsRequest{Tally: tally, MinHeight: c.Height(), Places: lists.Convert[uint32](places)}
+		return &wire.ReportsRequest{Tally: tally, MinHeight: c.Height(), Places: lists.Convert[uint32](places), WithoutInference: pieces.WithoutInference}
 	}})
 }
 

@@ -160,8 +160,8 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 		round, err := ask(ctx, c, &c.downloads,
 			outlineGetter(request),
 			func(blob *wire.Blob) (round []byte, _ error) {
-				reports := func(t *wire.Tally) ([][]byte, error) {
-					return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports(), false)
+				reports := func(ctx context.Context, o *outline) ([][]byte, error) {
+					return c.reports(ctx, new(link.Pieces), o.tally.Number, o.tally.GetSeal().GetReports(), false)
 				}
 				err := c.complete(ctx, blob.Data, replay.NextID(), reports, func(whole []byte) error {
 					round = whole

@@ -21,7 +21,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -289,10 +288,10 @@ func (r *recounter) load(ctx context.Context, form *form.Form) (*recordset.Set, 
 }
 
 // open returns a report's ciphertexts, and how they were made. One with no note is from before version 4, and has that in the data folder's audit log.
-func (r *recounter) open(set *recordset.Set, form *form.Form, blob []byte) (sent tally.SentReport, _ *auditlog.Record, _ error) {
-	report, author, err := identity.Parse[wire.Report](form.Consortium, blob)
+func (r *recounter) open(set *recordset.Set, f *form.Form, blob []byte) (sent tally.SentReport, _ *auditlog.Record, _ error) {
+	report, author, err := form.ParseReport(f.Consortium, blob)
 	if err == nil {
-		sent, err = form.Sent(report, author)
+		sent, err = f.Sent(report, author)
 	}
 	if err != nil {
 		return sent, nil, err
@@ -301,7 +300,7 @@ func (r *recounter) open(set *recordset.Set, form *form.Form, blob []byte) (sent
 		kept, err := auditlog.Find(r.cfg.Data, wire.Hash(blob))
 		return sent, kept, err
 	}
-	note, err := set.OpenNote(form, report.Note)
+	note, err := set.OpenNote(f, report.Note)
 	if err != nil {
 		return sent, nil, fmt.Errorf("%w: %w", ErrNotTrue, err)
 	}

@@ -40,7 +40,8 @@ func TestNoPanelOutgrowsWhatTheVerifierReads(t *testing.T) {
 		})
 		err := ledger.Try(c.Store, c.At, c.Enrol("h1", "sepsis", 1200, 0))
 		if (err == nil) != panel.fits || (err != nil && !strings.Contains(err.Error(), "receipts would be too large")) {
-			size := lt.Must(receipt.PanelBytes(c.View().View, &wire.Tally{Panel: "sepsis/test", Proof: new(wire.ProofDue)}))
+			_, size, err := receipt.PanelBytes(c.View().View, &wire.Tally{Panel: "sepsis/test", Proof: new(wire.ProofDue)})
+			lt.Must(0, err)
 			t.Errorf("with %d seats and %d MiB of enrolments, another got: %v", panel.seats, size>>20, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/api"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/web"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // servePages serves the web pages, if the settings ask for that, until stop is called.
@@ -30,8 +31,8 @@ func (p pages) Read(read func(*ledger.View) error) error {
 	return p.replica.ReadCertified(func(v *ledger.View, _ *replica.Reading) error { return read(v) })
 }
 
-func (p pages) Receipt(ctx context.Context, tally uint64, short bool) (web.Download, error) {
-	return p.api.Receipt(ctx, tally, short)
+func (p pages) Receipt(ctx context.Context, request *wire.ReceiptRequest) (web.Download, error) {
+	return p.api.Receipt(ctx, request)
 }
 
 func (p pages) Heard(member uint32) (time.Time, uint64) { return p.replica.Heard(member) }

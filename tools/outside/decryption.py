@@ -14,7 +14,7 @@ from tallyboard.v1 import entry_pb2, state_pb2
 from consortium import read
 from jobs import shown_records
 from liars import consortium_id, derived_secret, digest
-from receipts import restored
+from receipts import hash_of_report, restored
 from ristretto import ORDER, G, Transcript, add, combine, hash_to_point, lagrange, logarithm, number, subtract, times, total, u64, words
 from rowproofs import Layout, Statement, flaw_in
 
@@ -105,7 +105,7 @@ class Receipt:
     def verify(self) -> None:
         """Raises the first flaw."""
         self.verify_reports()
-        require([hashlib.sha256(report).digest() for report in self.signed_reports] == self.tally.seal.reports, "its reports are not the seal's")
+        require(list(map(hash_of_report, self.signed_reports)) == self.tally.seal.reports, "its reports are not the seal's")
         self.verify_decryption()
 
     def verify_reports(self) -> None:

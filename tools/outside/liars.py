@@ -42,6 +42,42 @@ def digest(label, *parts):
     return hashlib.sha256(b"".join(struct.pack(">Q", len(p)) + p for p in [f"tallyboard/v1/{label}".encode(), *parts])).digest()
 
 
+def delimited(number: int, content: bytes) -> bytes:
+    """A protobuf field with a number below 16."""
+    return bytes([number << 3 | 2]) + entry_pb2.Signed(author=content).SerializeToString()[1:]
+
+
+def first_field(message: bytes) -> tuple[bytes, bytes]:
+    """The contents of a message's first field, which has a length and a number below 16, and all that follows it."""
+    end = next(at for at in range(1, 6) if message[at] < 128) + 1
+    length = sum((byte & 127) << 7 * n for n, byte in enumerate(message[1:end]))
+    return message[end:end + length], message[end + length:]
+
+
+def opened_report(blob: bytes) -> entry_pb2.Report:
+    """With its attachment put back, if it comes with one."""
+    report = entry_pb2.Report.FromString(entry_pb2.Signed.FromString(blob).payload)
+    if blob[0] >> 3 == 13:
+        attachment = entry_pb2.Attachment.FromString(first_field(blob)[0])
+        report.inference = attachment.inference
+        if attachment.coin_proof:
+            report.coin.proof = attachment.coin_proof
+    return report
+
+
+def signed_report(identity: object, report: entry_pb2.Report) -> bytes:
+    """The blob of a report, which this changes."""
+    report.ClearField("attachment")
+    if not report.inference:
+        return identity.sign(report).SerializeToString()
+    attachment = entry_pb2.Attachment(coin_proof=report.coin.proof, inference=report.inference).SerializeToString()
+    report.inference, report.attachment = b"", hashlib.sha256(attachment).digest()
+    if report.HasField("coin"):
+        report.coin.proof = b""
+    signed = identity.sign(report).SerializeToString()
+    return delimited(13, attachment) + signed + bytes([15 << 3 | 5]) + len(signed).to_bytes(4, "little")
+
+
 def flipped(content, rng):
     content = bytearray(content or b"\0")
     content[rng.randrange(len(content))] ^= 1 << rng.randrange(8)
@@ -174,7 +210,7 @@ class Fronts:
                 commitment.digest = hashlib.sha256(commitment.digest + member.encode()).digest() if member != "m0" else commitment.digest
                 self.told(hospital, "commitment", "one for each member", tally=commitment.tally)
             return api_pb2.Request(commitment=identity.sign(commitment)).SerializeToString()
-        true = entry_pb2.Report.FromString(entry_pb2.Signed.FromString(request.report).payload)
+        true = opened_report(request.report)
         self.reports[true.tally][hospital] = true
         if hospital not in self.lying:
             self.history.write("true report", node=hospital, tally=true.tally)
@@ -199,7 +235,7 @@ class Fronts:
         else:
             report.ClearField(how.removeprefix("no "))
         self.told(hospital, "report", how, tally=true.tally)
-        return api_pb2.Request(report=identity.sign(report).SerializeToString()).SerializeToString()
+        return api_pb2.Request(report=signed_report(identity, report)).SerializeToString()
 
     # Connections
 

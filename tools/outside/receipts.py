@@ -4,6 +4,8 @@ import glob
 import hashlib
 import io
 import json
+import math
+import struct
 from collections.abc import Iterable, Iterator
 
 from cryptography.exceptions import InvalidSignature
@@ -12,7 +14,7 @@ from tallyboard.v1 import entry_pb2, state_pb2
 
 from consortium import read
 from jobs import shown_records, varint
-from liars import consortium_id, digest
+from liars import consortium_id, digest, first_field, opened_report
 
 
 def signer(names, signature, text):
@@ -35,10 +37,35 @@ def restored(reports: Iterable[bytes]) -> Iterator[bytes]:
             report = stream.read(varint(stream))
             while stream.tell() < len(stream.getvalue()):
                 report += numbered[varint(stream)] + stream.read(varint(stream))
-        coin = entry_pb2.Report.FromString(entry_pb2.Signed.FromString(report).payload).coin
+        coin = opened_report(report).coin
         for content, size in [(coin.proof[:32], 32), (coin.proof[32:], 132), (coin.path, 32)]:
             pieces |= dict.fromkeys(content[at:at + size] for at in range(0, len(content), size))
         yield report
+
+
+PRIMES = [n for n in range(2, 312) if all(n % d for d in range(2, math.isqrt(n) + 1))]
+ROUND_CONSTANTS = [int(math.cbrt(p) % 1 * 2 ** 32) for p in PRIMES]
+
+
+def hash_of_report(report: bytes) -> bytes:
+    """SHA-256 of the whole report. Where its attachment is left out, that goes on from the state in its place, by FIPS 180-4."""
+    if report[0] >> 3 != 14:
+        return hashlib.sha256(report).digest()
+    state, rest = first_field(report)
+    words, total = struct.unpack(">8I", state[:32]), int.from_bytes(state[-8:]) + len(rest)
+    padded = state[32:-8] + rest + b"\x80" + bytes((55 - total) % 64) + (8 * total).to_bytes(8)
+    def turn(x: int, n: int) -> int:
+        return (x >> n | x << 32 - n) & 0xFFFFFFFF
+    for block in struct.iter_unpack(">16I", padded):
+        w = list(block)
+        for _ in range(48):
+            w.append((w[-16] + (turn(w[-15], 7) ^ turn(w[-15], 18) ^ w[-15] >> 3) + w[-7] + (turn(w[-2], 17) ^ turn(w[-2], 19) ^ w[-2] >> 10)) & 0xFFFFFFFF)
+        a, b, c, d, e, f, g, h = words
+        for k, word in zip(ROUND_CONSTANTS, w, strict=True):
+            t = h + (turn(e, 6) ^ turn(e, 11) ^ turn(e, 25)) + (e & f ^ ~e & g) + k + word
+            a, b, c, d, e, f, g, h = (t + (turn(a, 2) ^ turn(a, 13) ^ turn(a, 22)) + (a & b ^ a & c ^ b & c)) & 0xFFFFFFFF, a, b, c, (d + t) & 0xFFFFFFFF, e, f, g
+        words = [(x + y) & 0xFFFFFFFF for x, y in zip(words, (a, b, c, d, e, f, g, h))]
+    return struct.pack(">8I", *words)
 
 
 def contents(path):

@@ -40,7 +40,7 @@ def breaking_line(c: Consortium, clients: Clients, rng: random.Random) -> None:
     def send(size: int) -> None:
         clients.submit("t0", "shipped", clients.new_model("shipped", "product", size), wait=False, tries=1, timeout=180, at_node="home", must_work="680")
     def fetch() -> None:
-        clients.call("receipt", "receipt", proved["tally"], "--out", (path := f"receipts/home-{next(clients.numbers)}.receipt"), timeout=180, at_node="home", must_work="680")
+        clients.call("receipt", "receipt", proved["tally"], "--model", clients.file_of(proved), "--out", (path := f"receipts/home-{next(clients.numbers)}.receipt"), timeout=180, at_node="home", must_work="680")
         clients.call("verify", "verify", path, "--full", "--model", clients.file_of(proved), timeout=None)
     def weigh(transfer: Callable[[], None], direction: str) -> None:
         before = carried(c, "home", direction)

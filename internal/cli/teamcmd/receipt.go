@@ -31,6 +31,10 @@ func (a *app) receipt() *cobra.Command {
 	// hospitals' proofs on the members' word. Give it where the full one is too large to fetch or pass on. See journal/2027-01-04-width.md for the
 	// design, and journal/2027-01-04-earlier-figures.md for the figures.
 	short := cmd.Flags().Bool("short", false, "fetch the short receipt, which proves the decryption and takes the hospitals' proofs on the members' word")
+	// Only a reader with the model can check them, and they are a third to a half of a receipt. Give it to pass the receipt on to such a reader.
+	// See journal/2027-01-10-only-the-bytes-that-a-reader-checks.md.
+	withInference := cmd.Flags().Bool("with-inference", false, "fetch the proofs of inference even without --model, for somebody who has the model")
+	cmd.MarkFlagsMutuallyExclusive("short", "with-inference")
 	modelFile := modelFlag(cmd)
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
 		status, err := cli.FindScore(ctx, c, args[0])
@@ -55,6 +59,8 @@ func (a *app) receipt() *cobra.Command {
 		fetch := c.Receipt
 		if *short {
 			fetch = c.ShortReceipt
+		} else if *withInference {
+			fetch = c.ReceiptWithInference
 		}
 		fetched, err := fetch(ctx, status.ID)
 		if err != nil {
@@ -71,7 +77,7 @@ func (a *app) receipt() *cobra.Command {
 
 func modelFlag(cmd *cobra.Command) *string {
 	// For when to give the model, see the same flag of "tallyboard verify".
-	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are checked too")
+	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are fetched and checked too")
 }
 
 // holdModel gives the client a submission's model, if there is a path.
@@ -116,7 +122,8 @@ func (a *app) saveReceipt(c *cli.Connection, r *client.Receipt, named string) (*
 		IsSame: func(file io.Reader) bool {
 			earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
 			// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
-			return err == nil && earlier.Score.Submission == r.Score.Submission && earlier.Score.Published.Equal(r.Score.Published)
+			return err == nil && earlier.Score.Submission == r.Score.Submission && earlier.Score.Published.Equal(r.Score.Published) &&
+				(earlier.WithoutInference || !r.WithoutInference)
 		},
 	})
 	if err != nil {

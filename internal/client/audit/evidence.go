@@ -190,7 +190,7 @@ func (a *auditor) sentReport(v *ledger.View, t *wire.Tally, hospital string, blo
 	if err != nil {
 		return sent, err
 	}
-	report, author, err := identity.Parse[wire.Report](a.Trust.ID, blob)
+	report, author, err := form.ParseReport(a.Trust.ID, blob)
 	if err != nil {
 		return sent, err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -88,12 +87,12 @@ func (d *delivery) plan() parcel {
 
 // rootsOf returns as many of a report's roots as fit beside it in one slot, since members have far less room for long requests.
 func rootsOf(blob []byte) []byte {
-	const signedPayload, requestOverhead = 2, 32 // a field number, and more bytes than a request adds
+	const requestOverhead = 32 // more bytes than a request adds
 	most := wire.SlotBytes - requestOverhead - len(blob)
 	if most < len(blob)/4 {
 		return nil
 	}
-	report, err := wire.DecodeInPlace[wire.Report](protofield.First(blob, signedPayload).Contents)
+	_, report, err := wire.OpenReport(blob)
 	if err != nil {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
@@ -134,7 +135,7 @@ func carriesProofs(r *wire.Receipt, due bool) error {
 		if err != nil {
 			return err
 		}
-		if has := len(report.Inference) > 0; has != due {
+		if has := len(report.Inference) > 0 || (len(report.Attachment) > 0 && bytes.Equal(hash(protofield.First(blob, 13).Contents), report.Attachment)); has != due {
 			return fmt.Errorf("report %d has a proof of inference: %t; one was due: %t", i, has, due)
 		}
 	}

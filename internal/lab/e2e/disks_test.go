@@ -211,7 +211,7 @@ func (c *cluster) seedsOf(k *task, n *local.Node, scored []submission) map[[32]b
 	set := lt.Must(loader.Load(c.ctx, cfg.Challenges[0].Records, form.TestPanel(k.file.Name), spec.Spec))
 	for _, s := range scored {
 		t := lt.Must(lt.Must(c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Tally{Tally: s.tally}})).Tally(s.tally))
-		report, _, err := identity.Parse[wire.Report](c.Trust.ID, lt.Must(c.Client.Evidence(c.ctx, t.Id, t.Seal.Reports[c.enrolmentOf(k, n).Seat])))
+		report, _, err := form.ParseReport(c.Trust.ID, lt.Must(c.Client.Evidence(c.ctx, t.Id, t.Seal.Reports[c.enrolmentOf(k, n).Seat])))
 		ok(c.t, err)
 		seeds[lt.Must(set.OpenNote(&form.Form{Consortium: c.Trust.ID, Tally: t}, report.Note)).Seed] = true
 	}

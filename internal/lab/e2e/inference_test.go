@@ -143,7 +143,7 @@ func TestInferenceIsProved(t *testing.T) {
 	door := c.doors(key)[0]
 	for try := byte(0); ; try++ {
 		report := &wire.Report{Tally: pending.tally, TallyId: pending.id, Inference: []byte{try}}
-		err := door.deliver(c.ctx, wire.Encode(key.Sign(c.Trust.ID, report)))
+		err := door.deliver(c.ctx, form.SignReport(c.Trust.ID, key, report))
 		if try > 0 && link.RetryAfter(err) > 0 {
 			break
 		}

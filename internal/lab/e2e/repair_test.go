@@ -12,11 +12,10 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestSharesThatEveryMemberHasLostAreMadeAgain(t *testing.T) {
@@ -111,7 +110,7 @@ func (c *cluster) keepOnlyReports(n *local.Node, s submission) {
 	for _, hash := range hashes {
 		blob, err := store.Get(pack, hash)
 		ok(c.t, err)
-		if _, _, err := identity.Parse[wire.Report](c.Trust.ID, blob); err == nil {
+		if _, _, err := form.ParseReport(c.Trust.ID, blob); err == nil {
 			reports = append(reports, packs.Item{Pack: pack, Data: blob})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -103,7 +104,7 @@ func (c *cluster) onDisk(n *local.Node, s submission) (reports, others int) {
 	for _, hash := range hashes {
 		blob, err := store.Get(packs.Hash(s.id), hash)
 		ok(c.t, err)
-		if _, _, err := identity.Parse[wire.Report](c.Trust.ID, blob); err == nil {
+		if _, _, err := form.ParseReport(c.Trust.ID, blob); err == nil {
 			reports++
 		}
 	}

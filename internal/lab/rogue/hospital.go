@@ -16,7 +16,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -62,7 +61,7 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 	if lie == "" || blob == nil {
 		return request, nil
 	}
-	report, _, err := identity.Parse[wire.Report](h.trust.ID, blob)
+	report, _, err := form.ParseReport(h.trust.ID, blob)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +85,7 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 	case workload.Copy:
 		report.Proved, err = h.steal(ctx, report)
 	}
-	return &wire.Request{Is: &wire.Request_Report{Report: wire.Encode(h.key.Sign(h.trust.ID, report))}}, err
+	return &wire.Request{Is: &wire.Request_Report{Report: form.SignReport(h.trust.ID, h.key, report)}}, err
 }
 
 func (h *rogueHospital) underrate(m *model.Model) {
@@ -183,7 +182,7 @@ func (h *rogueHospital) steal(ctx context.Context, own *wire.Report) ([]byte, er
 			if err != nil {
 				return nil, err
 			}
-			if report, author, err := identity.Parse[wire.Report](h.trust.ID, blob); err == nil && !bytes.Equal(author, h.key.Public()) {
+			if report, author, err := form.ParseReport(h.trust.ID, blob); err == nil && !bytes.Equal(author, h.key.Public()) {
 				return report.Proved, nil
 			}
 		}

@@ -152,13 +152,37 @@ const MaxNoteBytes = 60 + 4*MaxWithdrawals
 
 // Blob signs a proved report, with its proof of inference if one is due, the coin if that is on a sample, any note, and a step's commitments.
 func (f *Form) Blob(hospital *identity.Key, proved, inference []byte, coin *wire.Coin, note []byte, outcomes ...[]byte) []byte {
-	return wire.Encode(hospital.Sign(f.Consortium, &wire.Report{
+	return SignReport(f.Consortium, hospital, &wire.Report{
 		Tally: f.Tally.Number, TallyId: f.Tally.Id, NoiseWidth: f.Tally.NoiseWidth, AskedAgain: f.Tally.AskedAgain, Generation: f.Generation,
 		Proved: proved, Inference: inference, Coin: coin, Note: note, Outcomes: outcomes,
-	}))
+	})
 }
 
-// Sent readies a report for Key.CheckReports, once identity.Parse has checked its signature.
+// SignReport returns a report's blob.
+func SignReport(consortium []byte, hospital *identity.Key, report *wire.Report) []byte {
+	signed := proto.CloneOf(report)
+	signed.Attachment = nil
+	if len(report.Inference) == 0 {
+		return wire.Encode(hospital.Sign(consortium, signed))
+	}
+	attachment := wire.Encode(&wire.Attachment{CoinProof: report.Coin.GetProof(), Inference: report.Inference})
+	signed.Inference, signed.Attachment = nil, wire.Hash(attachment)
+	if signed.Coin != nil {
+		signed.Coin.Proof = nil
+	}
+	return wire.JoinReport(attachment, hospital.Sign(consortium, signed))
+}
+
+// ParseReport is [wire.OpenReport] with the check of the signature.
+func ParseReport(consortium, blob []byte) (_ *wire.Report, author []byte, _ error) {
+	signed, report, err := wire.OpenReport(blob)
+	if err != nil {
+		return nil, nil, err
+	}
+	return report, signed.Author, identity.CheckSignature(consortium, signed, report)
+}
+
+// Sent readies a report for Key.CheckReports, once its signature has been checked.
 func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error) {
 	if report.Tally != f.Tally.Number || !bytes.Equal(report.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "this report is for another tally, or from another hospital")
@@ -170,8 +194,9 @@ func (f *Form) Sent(report *wire.Report, author []byte) (tally.SentReport, error
 	if report.NoiseWidth != f.Tally.NoiseWidth {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_CONFLICT, "this report has noise of width %d, and its tally asks for %d", report.NoiseWidth, f.Tally.NoiseWidth)
 	}
-	if (f.Tally.Proof != nil) != (len(report.Inference) > 0) || IsSampled(f.For(report).Tally.Sampling) != (report.Coin != nil) {
-		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, and a coin exactly if that is on a sample")
+	isDue, byHash := f.Tally.Proof != nil, len(report.Attachment) > 0
+	if isDue != (byHash || len(report.Inference) > 0) || byHash != (isDue && FormatOf(f.Tally).ByHash) || IsSampled(f.For(report).Tally.Sampling) != (report.Coin != nil) {
+		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a proof of inference exactly if one is due, in its tally's format, and a coin exactly if that is on a sample")
 	}
 	if len(report.Outcomes) != len(f.Tally.Step.GetFinalists()) {
 		return tally.SentReport{}, wire.Refuse(wire.Reason_REASON_MALFORMED, "a report carries a commitment for each finalist exactly if it is on a step of a centred round")

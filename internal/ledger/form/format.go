@@ -12,6 +12,8 @@ type Format struct {
 	// Slack means that the row proof of a score also shows its inequalities.
 	Slack     bool
 	Inference inference.Format
+	// ByHash means that a hospital signs only the hash of that proof. See [wire.JoinReport].
+	ByHash bool
 	// MostRecords is on how many of one hospital's records that proof fits in a report.
 	MostRecords uint32
 }
@@ -22,7 +24,7 @@ const sameRoom = 1 << 20
 
 // FormatOf returns the format of a tally's reports. Every unsealed tally names the newest version, so no other is written.
 func FormatOf(t *wire.Tally) Format {
-	f := Format{Rows: rowproof.Halved, Slack: true, Inference: inference.Padded, MostRecords: t.Proof.GetMostRecords()}
+	f := Format{Rows: rowproof.Halved, Slack: true, Inference: inference.Padded, ByHash: t.ReportFormat >= 4, MostRecords: t.Proof.GetMostRecords()}
 	if t.ReportFormat < 2 {
 		f.Rows = rowproof.Whole
 	}

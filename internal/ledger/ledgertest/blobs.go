@@ -156,9 +156,9 @@ func (c *Consortium) CheckedReports(number uint64) []*tally.Report {
 	t := c.Tally(number)
 	var sent []tally.SentReport
 	for i, seat := range t.Seal.Cohort {
-		_, form := c.form(number, seat)
-		report, author, err := identity.Parse[wire.Report](c.Trust.ID, c.Blobs[string(t.Seal.Reports[i])])
-		sent = append(sent, Must(form.Sent(Must(report, err), author)))
+		_, f := c.form(number, seat)
+		report, author, err := form.ParseReport(c.Trust.ID, c.Blobs[string(t.Seal.Reports[i])])
+		sent = append(sent, Must(f.Sent(Must(report, err), author)))
 	}
 	key := Must(c.View().Terms(t)).Key
 	reports, errs := key.CheckReports(sent)

@@ -37,7 +37,11 @@ func (c *Consortium) StateProof(read func(*ledger.View)) *wire.StateProof {
 // Receipt gathers whatever evidence there is for a published tally, without checking it.
 func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 	t := c.Tally(number)
-	r := &wire.Receipt{Tally: number, StateProof: c.StateProof(func(v *ledger.View) { _, _ = receipt.Read(v.View, number) })}
+	r := &wire.Receipt{Tally: number, StateProof: c.StateProof(func(v *ledger.View) {
+		if records, err := receipt.Read(v.View, number); err == nil {
+			_ = records.ReadFeatures(v.View)
+		}
+	})}
 	for _, hash := range t.GetSeal().GetReports() {
 		r.Reports = append(r.Reports, c.Blobs[string(hash)])
 	}
@@ -53,7 +57,7 @@ func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 func (c *Consortium) SealedReceipt(number uint64) *wire.Receipt {
 	r, decryption := c.Receipt(number), c.Decryption(number)
 	r.Plaintext = &wire.Plaintext{Counts: decryption.Counts, Coin: decryption.Coin}
-	r.StateProof = c.StateProof(func(v *ledger.View) { Must(receipt.ReadSealed(v.View, number, r.Plaintext)) })
+	r.StateProof = c.StateProof(func(v *ledger.View) { _ = Must(receipt.ReadSealed(v.View, number, r.Plaintext)).ReadFeatures(v.View) })
 	r.Shares = Must(wire.Decode[wire.ShareSet](c.Blobs[string(decryption.ShareSet)]))
 	return r
 }

@@ -92,11 +92,11 @@ func (s *Server) AwaitReadIndex(ctx context.Context) error {
 }
 
 // Receipt returns the file that the public API would give for a tally.
-func (s *Server) Receipt(ctx context.Context, tally uint64, short bool) (*Download, error) {
+func (s *Server) Receipt(ctx context.Context, request *wire.ReceiptRequest) (*Download, error) {
 	if err := s.Recovery.CaughtUp(ctx); err != nil {
 		return nil, err
 	}
-	return publicAPI{s}.receipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
+	return publicAPI{s}.receipt(ctx, request)
 }
 
 // Handler returns the handler of all four services, and of the three kinds of stream.

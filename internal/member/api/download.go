@@ -62,13 +62,23 @@ func (d *Download) spoolFields(m proto.Message) error {
 	return nil
 }
 
-// addBlobs adds blobs of these sizes as the values of a field.
-func (d *Download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []int) {
-	for i, size := range sizes {
-		skipped := min(d.offset, size)
-		head := fieldHead(field, size-skipped)
-		d.parts = append(d.parts, part{encoded: head, blob: &refs[i], skipped: skipped})
-		d.size, d.offset = d.size+len(head)+size-skipped, 0
+// A checkedBlob was intact a moment ago. It is sent as start, and then its own bytes between two offsets.
+type checkedBlob struct {
+	ref       blobs.Ref
+	start     []byte
+	from, end int
+}
+
+func (b checkedBlob) size() int { return len(b.start) + b.end - b.from }
+
+// addBlobs adds blobs as the values of a field.
+func (d *Download) addBlobs(field protowire.Number, checked []checkedBlob) {
+	for _, b := range checked {
+		skipped := min(d.offset, len(b.start))
+		b.start, b.from = b.start[skipped:], min(b.from+d.offset-skipped, b.end)
+		head := fieldHead(field, b.size())
+		d.parts = append(d.parts, part{encoded: append(head, b.start...), blob: &b.ref, skipped: b.from})
+		d.size, d.offset = d.size+len(head)+b.size(), 0
 	}
 }
 
@@ -170,31 +180,41 @@ const (
 	diskOrPeers source = true  // for one that a quorum has vouched for
 )
 
-// checkBlobs returns the sizes of blobs, once it has read each and found it intact. It stops after
-// the blob that brings the total to limit.
-func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, limit int) (sizes []int, _ error) {
+// checkBlob reads a blob. With withoutInference it must be a report, which is in memory meanwhile.
+func (s *Server) checkBlob(ref blobs.Ref, withoutInference bool) (checkedBlob, error) {
+	if !withoutInference {
+		size, err := s.Blobs.Check(ref)
+		return checkedBlob{ref: ref, end: size}, err
+	}
+	report, err := s.Blobs.Held(ref)
+	start, from := wire.WithoutInference(report)
+	return checkedBlob{ref, start, from, len(report)}, err
+}
+
+// checkBlobs returns once it has read each blob and found it intact. It stops after the one that brings the total to limit.
+func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, limit int, withoutInference bool) (checked []checkedBlob, _ error) {
 	if len(refs) == 0 {
 		return nil, nil
 	}
 	check := func() (failure error) {
-		sizes = nil
-		for total := 0; len(sizes) < len(refs) && total < limit; {
-			size, err := s.Blobs.Check(refs[len(sizes)])
+		checked = nil
+		for total := 0; len(checked) < len(refs) && total < limit; {
+			b, err := s.checkBlob(refs[len(checked)], withoutInference)
 			// It goes on after a failure, so that one fetch can replace all that are damaged.
-			sizes, total, failure = append(sizes, size), total+size, cmp.Or(failure, err)
+			checked, total, failure = append(checked, b), total+b.size(), cmp.Or(failure, err)
 		}
 		return failure
 	}
 	disk := s.diskFor(refs[0]) // they are all of one tally
 	err := disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
 	if !errors.Is(err, blobs.ErrMissing) || from == diskOnly {
-		return sizes, err
+		return checked, err
 	}
 	if err := s.Blobs.Keep(ctx, refs...); err != nil {
 		return nil, err
 	}
 	err = disk.Do(ctx, accountOf(ctx).ownerOrNil(), check)
-	return sizes, err
+	return checked, err
 }
 
 // diskFor returns the turns in which a blob is read.
@@ -220,13 +240,12 @@ func (s *Server) heldShares(ctx context.Context, t *wire.Tally) (set *wire.Share
 
 // deliverBlob answers a call with one blob, or with the rest of it.
 func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*wire.Blob, error) {
-	refs := []blobs.Ref{ref}
-	sizes, err := s.checkBlobs(ctx, refs, from, math.MaxInt)
+	checked, err := s.checkBlobs(ctx, []blobs.Ref{ref}, from, math.MaxInt, false)
 	if err != nil {
 		return nil, err
 	}
 	d := &Download{keeper: s.Blobs, offset: offsetOf(ctx)}
-	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, sizes)
+	d.addBlobs(fieldOf(new(wire.Blob), "data"), checked)
 	return deliver[wire.Blob](ctx, d)
 }
 

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -29,7 +28,7 @@ func (api publicAPI) GetExpected(ctx context.Context, request *wire.EarlyRequest
 		return nil, err
 	}
 	var cohort []uint32
-	stateProof, _, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, t *wire.Tally) (_ *receipt.Records, err error) {
+	stateProof, _, err := api.proveEarly(ctx, request, func(v *ledger.View, t *wire.Tally) (_ *receipt.Records, err error) {
 		cohort = t.Seal.GetCohort()
 		if cohort == nil {
 			cohort, err = v.Asked(t)
@@ -53,13 +52,13 @@ func (api publicAPI) GetVouched(ctx context.Context, request *wire.EarlyRequest)
 		return nil, err
 	}
 	refs := blobs.SealedReports(&wire.Tally{Id: id, Seal: more})
-	sizes, err := api.checkBlobs(ctx, refs[:min(len(refs), wire.PiecesInAPage)], diskOnly, maxPageBytes)
+	checked, err := api.checkBlobs(ctx, refs[:min(len(refs), wire.PiecesInAPage)], diskOnly, maxPageBytes, request.WithoutInference)
 	if err != nil {
 		return nil, err
 	}
 	d := &Download{keeper: api.Blobs}
-	d.addFields(&wire.Vouched{Seal: &wire.Seal{Cohort: more.Cohort[:len(sizes)], Reports: more.Reports[:len(sizes)]}})
-	d.addBlobs(fieldOf(new(wire.Vouched), "reports"), slices.Clone(refs[:len(sizes)]), sizes)
+	d.addFields(&wire.Vouched{Seal: &wire.Seal{Cohort: more.Cohort[:len(checked)], Reports: more.Reports[:len(checked)]}})
+	d.addBlobs(fieldOf(new(wire.Vouched), "reports"), checked)
 	return deliver[wire.Vouched](ctx, d)
 }
 
@@ -77,7 +76,7 @@ func (api publicAPI) GetEarlyReceipt(ctx context.Context, request *wire.EarlyReq
 		return nil, err
 	}
 	r := &wire.Receipt{Tally: request.Tally}
-	stateProof, t, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, t *wire.Tally) (*receipt.Records, error) {
+	stateProof, t, err := api.proveEarly(ctx, request, func(v *ledger.View, t *wire.Tally) (*receipt.Records, error) {
 		if t.Result != nil || decryption == nil {
 			return receipt.Read(v.View, t.Number)
 		}
@@ -115,14 +114,14 @@ func (api publicAPI) awaitCertified(ctx context.Context, number uint64, toEnd bo
 }
 
 // proveEarly proves in outline what read takes from the certified state, and returns the tally as read gives it.
-func (api publicAPI) proveEarly(ctx context.Context, number uint64, read func(*ledger.View, *wire.Tally) (*receipt.Records, error)) (_ *wire.StateProof, t *wire.Tally, _ error) {
+func (api publicAPI) proveEarly(ctx context.Context, request *wire.EarlyRequest, read func(*ledger.View, *wire.Tally) (*receipt.Records, error)) (_ *wire.StateProof, t *wire.Tally, _ error) {
 	defer steps.Time("early_proof")()
 	stateProof, err := api.proveBy(ctx, api.Replica.Outline, func(v *ledger.View) (err error) {
-		t, err = v.Tally(number)
+		t, err = v.Tally(request.Tally)
 		if err != nil {
 			return err
 		}
-		size, err := receipt.PanelBytes(v.View, t)
+		_, size, err := receipt.PanelBytes(v.View, t)
 		if err != nil {
 			return err
 		}
@@ -130,10 +129,11 @@ func (api publicAPI) proveEarly(ctx context.Context, number uint64, read func(*l
 			return errTooWide
 		}
 		records, err := read(v, t)
-		if err == nil {
-			t = records.Tally
+		if err != nil {
+			return err
 		}
-		return err
+		t = records.Tally
+		return readFeatures(v, records, request.WithoutInference)
 	})
 	if err != nil {
 		return nil, nil, err

@@ -118,7 +118,7 @@ func TestAReceiptIsTheSameStreamedOrBuilt(t *testing.T) {
 			blob := lt.Must(api.GetReceipt(t.Context(), &wire.ReceiptRequest{Submission: r.Tally(1).Id, Short: short}))
 			_, err := receipt.NewVerifier(r.Trust).VerifyStream(bytes.NewReader(blob.Data), receipt.Options{AllowShort: short})
 			var pages bytes.Buffer
-			lt.Must(0, lt.Must(r.server.Receipt(t.Context(), 1, short)).Send(&pages))
+			lt.Must(0, lt.Must(r.server.Receipt(t.Context(), &wire.ReceiptRequest{Tally: 1, Short: short})).Send(&pages))
 			if err != nil || !bytes.Equal(blob.Data, pages.Bytes()) {
 				t.Errorf("by %s, with short = %v, it is not the pages' receipt, or: %v", protocol, short, err)
 			}

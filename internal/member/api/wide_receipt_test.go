@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -36,7 +37,7 @@ func TestAnIdleMemberServesTheReceiptOfTheWidestPanel(t *testing.T) {
 		report, _, err := identity.Parse[wire.Report](c.Trust.ID, c.Report(1, seat))
 		lt.Must(0, err)
 		report.Inference = []byte{1} // nothing here checks it
-		vouch.Reports = append(vouch.Reports, c.Keep(1, seat, wire.Encode(c.Key(lt.HospitalName(seat)).Sign(c.Trust.ID, report))))
+		vouch.Reports = append(vouch.Reports, c.Keep(1, seat, form.SignReport(c.Trust.ID, c.Key(lt.HospitalName(seat)), report)))
 	}
 	c.Accept(c.Vouches(c.Quorum(), vouch)...)
 	c.Publish(1)

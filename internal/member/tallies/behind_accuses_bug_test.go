@@ -78,6 +78,8 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	inference := lt.Must(results.Prove(t.Context(), sample, [32]byte{2}, 1))
 	report := &wire.Report{Tally: number, TallyId: f.Tally.Id, Proved: proved, Inference: inference, Coin: &wire.Coin{Sharing: form.Sharing(f.Key), Proof: coinProof}}
 	blob := f.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin, nil)
+	_, report, err = wire.OpenReport(blob)
+	lt.Must(0, err)
 
 	enrolled := lt.Must(proving.NewCache().Features(f, func() ([]byte, error) { return set.FeatureCommitments(), nil }))
 	if err := proving.Check([]proving.Sent{{Form: f, Model: admission.Proved, Features: enrolled, Report: report, Row: lt.Must(f.Sent(report, enrolment.Key))}})[0].Inference; err != nil {

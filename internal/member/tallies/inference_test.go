@@ -14,10 +14,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/proving/modelprover"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -115,7 +115,7 @@ func TestAFalseProofOfInferenceIsRefusedAndKeepsNoGoodReportOut(t *testing.T) {
 
 func TestAReportThatIsLargerThanAGoodOneIsNotKept(t *testing.T) {
 	r := newProvingRig(t)
-	good, _, _ := identity.Parse[wire.Report](r.Trust.ID, r.proved(0, true))
+	good, _, _ := form.ParseReport(r.Trust.ID, r.proved(0, true))
 	form := lt.Must(r.View().Form(r.Tally(r.number), "h0"))
 	for part, blob := range map[string][]byte{
 		"row proof":          form.Blob(r.Key("h0"), append(slices.Clone(good.Proved), 0), good.Inference, nil, nil),

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -39,7 +40,7 @@ func TestOneHospitalsLateReportsOnALargeCircuitAreCheckedOneAtATime(t *testing.T
 	lt.Must(0, err)
 	report.Inference = []byte{1} // no check gets as far as this
 	key := c.Key(lt.HospitalName(others))
-	late := wire.Encode(key.Sign(c.Trust.ID, report))
+	late := form.SignReport(c.Trust.ID, key, report)
 
 	r, ended := stoppedRig(t, c), make(chan error, 2)
 	r.Hold([]byte("model"))
@@ -97,7 +98,7 @@ func TestTwoHospitalsLateReportsShareNoTurnAtTheLargeRoom(t *testing.T) {
 			lt.Must(0, err)
 			report.Inference = []byte{1} // no check gets as far as this
 			key := c.Key(lt.HospitalName(seat))
-			late := wire.Encode(key.Sign(c.Trust.ID, report))
+			late := form.SignReport(c.Trust.ID, key, report)
 			go func() { ended <- r.TakeReport(t.Context(), key.Public(), late, nil) }()
 		}
 		r.Await("a check to begin", func() bool { return r.UsersOfTheLargeModel() > 0 })

@@ -8,15 +8,15 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // falseInItsRemainder returns a report that passes every part of its check but the one that is put off.
 func (r provingRig) falseInItsRemainder(seat uint32) []byte {
 	name := lt.HospitalName(seat)
-	report, author, _ := identity.Parse[wire.Report](r.Trust.ID, r.proved(seat, true))
+	report, author, _ := form.ParseReport(r.Trust.ID, r.proved(seat, true))
 	report.Inference[len(report.Inference)-group.ScalarSize] ^= 1
 	form := lt.Must(r.View().Form(r.Tally(r.number), name))
 	features := lt.Must(proving.Features(form, r.sets[seat].FeatureCommitments()))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -33,7 +34,7 @@ func TestChecksThatALiarCanRepeatShareNoTurnAtTheLargeRoom(t *testing.T) {
 					report, _, err := identity.Parse[wire.Report](c.Trust.ID, c.Report(1, seat))
 					lt.Must(0, err)
 					report.Inference = []byte{1} // no check gets as far as this
-					blob := wire.Encode(c.Key(lt.HospitalName(seat)).Sign(c.Trust.ID, report))
+					blob := form.SignReport(c.Trust.ID, c.Key(lt.HospitalName(seat)), report)
 					if liar == "member" {
 						accusations.FalseReports = append(accusations.FalseReports, &wire.ReportRef{Tally: 1, Seat: seat, Hash: r.Hold(blob)})
 						continue

@@ -51,11 +51,11 @@ func (m *member) Now() time.Time { return cmp.Or(m.agreed, time.Now()) }
 
 func (m *member) Read(read func(*ledger.View) error) error { return read(m.View()) }
 
-func (m *member) Receipt(_ context.Context, tally uint64, short bool) (Download, error) {
-	if short {
-		return file(wire.Encode(m.ShortReceipt(tally))), nil
+func (m *member) Receipt(_ context.Context, request *wire.ReceiptRequest) (Download, error) {
+	if request.Short {
+		return file(wire.Encode(m.ShortReceipt(request.Tally))), nil
 	}
-	return file(wire.Encode(m.Consortium.Receipt(tally))), nil
+	return file(wire.Encode(m.Consortium.Receipt(request.Tally))), nil
 }
 
 type file []byte

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Member is what a site needs from the member that serves it. It must be safe for concurrent use.
@@ -30,8 +31,8 @@ type Member interface {
 	AwaitReadIndex(context.Context) error
 	// Read runs a function on the latest state that a quorum has signed.
 	Read(func(*ledger.View) error) error
-	// Receipt returns the receipt for a published tally, or the short one.
-	Receipt(ctx context.Context, tally uint64, short bool) (Download, error)
+	// Receipt returns the receipt for a published tally.
+	Receipt(ctx context.Context, request *wire.ReceiptRequest) (Download, error)
 	// Heard returns when another member last spoke, and the height that it claimed. Both are zero if it never has.
 	Heard(member uint32) (time.Time, uint64)
 	// Problem says why the ledger needs its operators, and what they should run. It is usually empty.

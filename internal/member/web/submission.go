@@ -106,7 +106,7 @@ func (s *Site) receipt(r *http.Request) (answer *response, _ error) {
 		if short {
 			name = "score-%d.short.receipt"
 		}
-		file, err := s.member.Receipt(ctx, number, short)
+		file, err := s.member.Receipt(ctx, &wire.ReceiptRequest{Tally: number, Short: short, WithoutInference: r.URL.Query().Has("without-inference")})
 		if err != nil {
 			return errNoReceipt
 		}

@@ -80,19 +80,6 @@ func Parse[T any, P wire.Pointer[T]](consortium, data []byte) (payload P, author
 	return payload, s.Author, err
 }
 
-// ParseInPlace is Parse for a long message, which then shares its fields of bytes with data. See [wire.DecodeInPlace].
-func ParseInPlace[T any, P wire.Pointer[T]](consortium, data []byte) (payload P, author []byte, err error) {
-	s, err := wire.DecodeInPlace[wire.Signed](data)
-	if err == nil {
-		err = CheckSignature(consortium, s, P(nil))
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	payload, err = wire.DecodeInPlace[T, P](s.Payload)
-	return payload, s.Author, err
-}
-
 func signedDigest(consortium []byte, m proto.Message, payload []byte) []byte {
 	return wire.Digest("signed", consortium, []byte(typeName(m)), wire.Hash(payload))
 }

@@ -21,6 +21,9 @@ import (
 // Pieces are blobs that are known by their hashes, such as a receipt's reports. Each is checked as it comes, and the start of
 // one that breaks off is kept. The zero value is ready, and is safe for concurrent use.
 type Pieces struct {
+	// WithoutInference means that they are reports, whose proofs of inference may be left out. Set it before any comes.
+	WithoutInference bool
+
 	mu    sync.Mutex
 	whole map[string][]byte
 	bytes wait.Latest[int] // of those
@@ -101,14 +104,17 @@ func (p *Pieces) ReadPage(body *bufio.Reader, hashes [][]byte) error {
 }
 
 func (p *Pieces) read(body *bufio.Reader, hashes [][]byte, start []byte) error {
-	size := 0
+	size, hashOf := 0, wire.Hash
+	if p.WithoutInference {
+		hashOf = wire.HashOfReport
+	}
 	for _, hash := range hashes {
 		// Pages end at a known size, so that a liar cannot dole the pieces out one by one.
 		if _, err := body.Peek(1); err == io.EOF && size >= wire.FullReportsBytes {
 			return nil
 		}
 		piece, err := AppendField(start, body, wire.MaxReportBytes-len(start))
-		if err == nil && !bytes.Equal(wire.Hash(piece), hash) {
+		if err == nil && !bytes.Equal(hashOf(piece), hash) {
 			err = ErrOtherBytes
 		}
 		p.keep(hash, piece, err)

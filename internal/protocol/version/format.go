@@ -13,6 +13,7 @@ var (
 	// Reports are hospitals' ciphertexts and row proofs. In 2, the row proof halves its response.
 	// In 3, it also ties totals, errors and losses to the records of their own subgroup.
 	// In 4, a model of version 1 has the same proof of inference as any other, and a proof on a large sample sends its answer whole.
+	// That proof is signed by its hash, so that a receipt can leave it out.
 	// form.FormatOf chooses among them.
 	Reports = Format{"reports", []uint32{1, 2, 3, 4}}
 	// IntegerModels are the ways from a submitted file to the integer model that is proved.

@@ -5838,7 +5838,8 @@ type Report struct {
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
 	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`                               // ciphertexts and their proof
-	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"`                        // the proof of inference, exactly if one is due
+	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"`                        // the proof of inference, exactly if one is due. Since version 4 it is in an Attachment
+	Attachment    []byte                 `protobuf:"bytes,3300,opt,name=attachment,proto3" json:"attachment,omitempty"`                    // since version 4, the SHA-256 of that Attachment, if there is one
 	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`                                  // exactly if that proof is on a sample
 	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`   // the tally's, when the report was made
 	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"` // likewise
@@ -5907,6 +5908,13 @@ func (x *Report) GetInference() []byte {
 	return nil
 }
 
+func (x *Report) GetAttachment() []byte {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
+}
+
 func (x *Report) GetCoin() *Coin {
 	if x != nil {
 		return x.Coin
@@ -5949,6 +5957,59 @@ func (x *Report) GetOutcomes() [][]byte {
 	return nil
 }
 
+// Attachment is what only a reader with the model can check of a report. It comes before the Signed, whose Report names it and lacks these two.
+type Attachment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CoinProof     []byte                 `protobuf:"bytes,1,opt,name=coin_proof,json=coinProof,proto3" json:"coin_proof,omitempty"`
+	Inference     []byte                 `protobuf:"bytes,2,opt,name=inference,proto3" json:"inference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attachment) Reset() {
+	*x = Attachment{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attachment) ProtoMessage() {}
+
+func (x *Attachment) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
+func (*Attachment) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *Attachment) GetCoinProof() []byte {
+	if x != nil {
+		return x.CoinProof
+	}
+	return nil
+}
+
+func (x *Attachment) GetInference() []byte {
+	if x != nil {
+		return x.Inference
+	}
+	return nil
+}
+
 // Share is the payload of a member's signed decryption share.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5964,7 +6025,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5976,7 +6037,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5989,7 +6050,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -6046,7 +6107,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6058,7 +6119,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6071,7 +6132,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{65}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -6600,12 +6661,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"ridgeMilli\x12\x15\n" +
 	"\x05coded\x18\xc6\x13 \x01(\bR\x05coded\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"\xae\x02\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\xcf\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06proved\x18\x03 \x01(\fR\x06proved\x12\x1c\n" +
-	"\tinference\x18( \x01(\fR\tinference\x12'\n" +
+	"\tinference\x18( \x01(\fR\tinference\x12\x1f\n" +
+	"\n" +
+	"attachment\x18\xe4\x19 \x01(\fR\n" +
+	"attachment\x12'\n" +
 	"\x04coin\x18F \x01(\v2\x13.tallyboard.v1.CoinR\x04coin\x12\x1f\n" +
 	"\vnoise_width\x18P \x01(\rR\n" +
 	"noiseWidth\x12 \n" +
@@ -6615,7 +6679,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"generation\x18\x90\x1c \x01(\fR\n" +
 	"generation\x12\x13\n" +
 	"\x04note\x18\xa0\x1f \x01(\fR\x04note\x12\x1b\n" +
-	"\boutcomes\x18\xf4! \x03(\fR\boutcomes\"\x90\x01\n" +
+	"\boutcomes\x18\xf4! \x03(\fR\boutcomes\"I\n" +
+	"\n" +
+	"Attachment\x12\x1d\n" +
+	"\n" +
+	"coin_proof\x18\x01 \x01(\fR\tcoinProof\x12\x1c\n" +
+	"\tinference\x18\x02 \x01(\fR\tinference\"\x90\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -6656,7 +6725,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6727,8 +6796,9 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*JobSpec)(nil),          // 66: tallyboard.v1.JobSpec
 	(*Stop)(nil),             // 67: tallyboard.v1.Stop
 	(*Report)(nil),           // 68: tallyboard.v1.Report
-	(*Share)(nil),            // 69: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 70: tallyboard.v1.ShareSet
+	(*Attachment)(nil),       // 69: tallyboard.v1.Attachment
+	(*Share)(nil),            // 70: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 71: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6876,7 +6946,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

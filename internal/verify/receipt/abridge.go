@@ -23,13 +23,16 @@ const abridgedMark = 0
 // mostPieces bounds a reader's memory at about 12 MB.
 const mostPieces = 1 << 16
 
-// These lead from a wire.Signed to the two fields of its report's wire.Coin that have pieces.
-const payloadField, coinField, coinProofField, coinPathField = 2, 70, 2, 2901
+// These lead from a wire.Signed to the two fields of its report's wire.Coin that have pieces, and from a wire.Attachment to the first of those.
+const payloadField, coinField, coinProofField, coinPathField, attachedProofField = 2, 70, 2, 2901, 1
 
 // piecesOf yields those of a report, which may be any bytes, each with its offset there.
 func piecesOf(report []byte) iter.Seq2[int, []byte] {
 	c := protofield.First(protofield.First(report, payloadField).Contents, coinField).Contents
 	proof, path := protofield.First(c, coinProofField).Contents, protofield.First(c, coinPathField).Contents
+	if attachment := protofield.First(report, wire.AttachmentField).Contents; attachment != nil {
+		proof = protofield.First(attachment, attachedProofField).Contents
+	}
 	return func(yield func(int, []byte) bool) {
 		within := func(field []byte, pieces [][]byte) bool {
 			at := cap(report) - cap(field) // a field's contents keep the rest of their message as capacity

@@ -10,6 +10,9 @@ import (
 // ErrShort is the cause of a [Failure] for a short receipt that was not asked for.
 var ErrShort = errors.New("this is a short receipt, without the hospitals' proofs")
 
+// ErrWithoutInference is the cause of one for a receipt that was fetched without its model, and is checked with it.
+var ErrWithoutInference = errors.New("this receipt leaves out the proofs of inference, so they cannot be checked with the model")
+
 // IsOtherModel reports whether the model's file that was given is not the one that the receipt is about.
 func (f *Failure) IsOtherModel() bool { return errors.Is(f, proving.ErrOtherModel) || f.Step == "file" }
 
@@ -21,6 +24,8 @@ func (f *Failure) Advice() string {
 		return "Use the trust file of the consortium that gave this receipt. If this is that file, do not rely on the receipt."
 	case errors.Is(f, ErrShort):
 		return `Fetch the full one with "tallyboard receipt", or to take the members' word for those proofs, give --allow-short.`
+	case errors.Is(f, ErrWithoutInference):
+		return `Fetch it again with "tallyboard receipt --model FILE", or to take the members' word for those proofs, leave the model out.`
 	case f.Step == "file":
 		return `Give the ONNX file that "tallyboard train" saved with this receipt, or leave the model out. Do not rely on the receipt for this file.`
 	case errors.Is(f, proving.ErrOtherPair):

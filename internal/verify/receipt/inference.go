@@ -53,7 +53,7 @@ func (c *check) checkProofs(from int, sent []proving.Sent) (reports []*tally.Rep
 // completeForInference gives each report the model and its hospital's feature commitments, and says whether it could.
 func (c *check) completeForInference(from int, sent []proving.Sent) bool {
 	in := &c.inferences
-	if in.model == nil {
+	if in.model == nil || c.withoutInference.Load() {
 		return false
 	}
 	for i := range sent {
@@ -82,6 +82,8 @@ func (c *check) inference() (string, error) {
 	switch err := cmp.Or(c.inferences.err, cmp.Or(c.inferences.flaws...)); {
 	case err != nil:
 		return "", err
+	case c.model != nil && c.withoutInference.Load():
+		return "", ErrWithoutInference
 	case (c.Tally.Proof == nil) != (c.Tally.Sampling == nil):
 		return "", errors.New("the tally says in one place that inference is proved, and in another that it is not")
 	case c.Tally.Proof != nil && !boundCovers(c.Tally.Sampling):
@@ -94,6 +96,8 @@ func (c *check) inference() (string, error) {
 		return "not proved for this score, so the hospitals' word is taken that they ran the model", nil
 	case c.short:
 		return quorumsWord + "A short receipt does not hold those proofs", nil
+	case c.withoutInference.Load():
+		return quorumsWord + "This receipt leaves them out, so the proofs were not checked here: that takes the model's file, which is the team's to share, and a receipt that was fetched with it", nil
 	case !c.inferences.checked:
 		return quorumsWord + "The receipt holds them, but the proofs were not checked here: that takes the model's file, which is the team's to share", nil
 	case c.Tally.Proof.Version > 1:

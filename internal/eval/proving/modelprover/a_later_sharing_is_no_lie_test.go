@@ -69,6 +69,8 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	report := &wire.Report{Tally: 1, TallyId: f.Tally.Id, Coin: &wire.Coin{Sharing: form.Sharing(f.Key), Proof: lt.Must(proof, err)}}
 	report.Proved = lt.Must(tallyprover.SeededReport(f.Key, lt.Must(f.Statement()), results.Counts, tallyprover.Openings(key, statement, classes, [32]byte{1}), [32]byte{3}))
 	report.Inference = lt.Must(results.Prove(t.Context(), coin, [32]byte{3}, 1))
+	_, report, err = wire.OpenReport(form.SignReport(c.Trust.ID, c.Key("h0"), report))
+	lt.Must(0, err)
 
 	row := lt.Must(f.Sent(report, e.Key))
 	verdictAt := func(member *lt.Consortium) error {

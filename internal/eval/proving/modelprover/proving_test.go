@@ -170,6 +170,9 @@ func (h *hospital) report(t *testing.T, m *proving.Model, c cheat) proving.Sent 
 	if c.encrypted != nil {
 		report.Proved = encrypt(c.encrypted)
 	}
+	if form.FormatOf(h.form.Tally).ByHash {
+		report.Attachment = wire.Hash(nil) // its blob would have been checked against this
+	}
 	return proving.Sent{Form: &h.form, Model: m, Features: h.features, Report: report, Row: must(h.form.Sent(report, h.form.Enrolment.Key))}
 }
 

@@ -144,7 +144,7 @@ func (r *rush) take(b *testing.B, m *proving.Model, blobs [][]byte, batch int, w
 		var sent []proving.Sent
 		for i, h := range r.hospitals[from:min(from+batch, len(blobs))] {
 			watch.time("parse", func() {
-				report, _, err := identity.Parse[wire.Report](nil, blobs[from+i])
+				report, _, err := form.ParseReport(nil, blobs[from+i])
 				row := must(h.form.Sent(must(report, err), h.form.Enrolment.Key))
 				sent = append(sent, proving.Sent{Form: &h.form, Model: m, Features: h.features, Report: report, Row: row, Roots: r.roots[&blobs[from+i][0]]})
 			})
@@ -225,7 +225,7 @@ func (r *rush) benchmark(b *testing.B, arrival int) {
 		b.ReportMetric(float64(len(slices.Concat(blobs...)))/1000, "kB")
 		parts := map[string]int{}
 		for _, blob := range blobs {
-			report, _, err := identity.Parse[wire.Report](nil, blob)
+			report, _, err := form.ParseReport(nil, blob)
 			parts["row"] += len(must(report, err).Proved)
 			parts["inference"] += len(report.Inference)
 		}

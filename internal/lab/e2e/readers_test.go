@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+)
+
+func TestEachReaderIsSentWhatItCanCheck(t *testing.T) {
+	k := newTask("sepsis", 5).withDefaults()
+	c := layOut(t, setup{tasks: []*task{k}})
+	ok(t, c.Up(c.ctx, nil))
+	holder, stranger := c.newClient(), c.newClient()
+	holder.HoldModel(k.linear(2).file)
+	s := c.submit(k.linear(1))
+	own := lt.Must(c.Client.Wait(c.ctx, s.id, nil))
+	pending := c.submit(k.linear(3))
+	for who, r := range map[string]*client.Receipt{
+		"a stranger who waits":      lt.Must(stranger.Wait(c.ctx, pending.id, nil)),
+		"a stranger":                lt.Must(stranger.Receipt(c.ctx, s.id)),
+		"another model's team":      lt.Must(holder.Receipt(c.ctx, s.id)),
+		"that team, when it waited": lt.Must(holder.Wait(c.ctx, s.id, nil)),
+	} {
+		if !r.WithoutInference || r.InferenceChecked || len(r.Data) >= len(own.Data) {
+			t.Errorf("%s has %d bytes, and the team %d: %+v", who, len(r.Data), len(own.Data), r.Proved)
+		}
+	}
+	holder.HoldModel(k.linear(1).file)
+	for who, r := range map[string]*client.Receipt{
+		"the team that waited":         own,
+		"the team":                     lt.Must(c.Client.Receipt(c.ctx, s.id)),
+		"one with the file":            lt.Must(holder.Receipt(c.ctx, s.id)),
+		"one with the file, who waits": lt.Must(holder.Wait(c.ctx, s.id, nil)),
+	} {
+		if r.WithoutInference || !r.InferenceChecked {
+			t.Errorf("%s has not checked the proofs of inference", who)
+		}
+	}
+
+	expect := func(exitCode int, text string, args ...string) {
+		t.Helper()
+		if output, code := c.run(append(args, "--trust", "trust.json")...); code != exitCode || !strings.Contains(strings.Join(strings.Fields(output), " "), text) {
+			t.Errorf("%q gave %d, and should say %q:\n%s", args, code, text, output)
+		}
+	}
+	model := c.write("first.onnx", k.linear(1).file)
+	expect(0, "but for its proofs of inference", "receipt", "1")
+	expect(0, "This receipt leaves them out", "verify", "sepsis-1.receipt")
+	expect(1, "receipt --model FILE", "verify", "sepsis-1.receipt", "--model", model)
+	expect(0, "is in sepsis-1.receipt", "receipt", "1", "--with-inference")
+	whole := lt.Must(os.ReadFile(filepath.Join(c.Dir, "sepsis-1.receipt")))
+	expect(0, "is left as it is", "receipt", "1")
+	if !bytes.Equal(whole, lt.Must(os.ReadFile(filepath.Join(c.Dir, "sepsis-1.receipt")))) {
+		t.Error("a receipt with its proofs of inference was replaced by one without")
+	}
+	expect(0, "each of the 5 hospitals proved", "verify", "sepsis-1.receipt", "--model", model)
+}

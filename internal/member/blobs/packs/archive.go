@@ -1,7 +1,6 @@
 package packs
 
 import (
-	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -94,7 +93,7 @@ func patiently[T any](a *Archive, read func() (T, error)) (none T, _ error) {
 func (a *Archive) Get(name string, packID, hash Hash) ([]byte, error) {
 	return patiently(a, func() (blob []byte, _ error) {
 		err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
-			blob, err = v.read(e)
+			blob, err = readFrame(v.file, e.frame())
 			return err
 		})
 		return blob, err
@@ -109,9 +108,9 @@ func (a *Archive) Check(name string, packID, hash Hash) (int, error) {
 // Copy writes a blob in pieces. It finds damage only after writing it, so call [Archive.Check] first.
 func (a *Archive) Copy(w io.Writer, name string, packID, hash Hash) (size int, _ error) {
 	err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
-		digest := sha256.New()
-		_, size, err = copyFrame(io.MultiWriter(w, digest), v.file, e.frame())
-		if err == nil && Hash(digest.Sum(nil)) != hash {
+		var found Hash
+		found, size, err = checkFrame(w, v.file, e.frame())
+		if err == nil && found != hash {
 			return ErrMissing
 		}
 		return err

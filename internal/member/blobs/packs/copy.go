@@ -59,7 +59,7 @@ func copyFrame(w io.Writer, file io.ReaderAt, f frame) (stated Hash, _ int, _ er
 	buffer := buffers.Get().(*[CopyBytes]byte)
 	defer buffers.Put(buffer)
 	size, written := -1, 0
-	for at := f.start + int64(len(frameStart)); written != size; {
+	for at := f.start; written != size; {
 		if at >= f.end {
 			return stated, 0, ErrMissing
 		}
@@ -71,21 +71,41 @@ func copyFrame(w io.Writer, file io.ReaderAt, f frame) (stated Hash, _ int, _ er
 			stored = beforeLastEscape(stored)
 		}
 		at += int64(len(stored))
-		piece := unescape(stored)
+		pieces := [2][]byte{nil, unescape(stored)}
 		if size < 0 {
-			if len(piece) < headerBytes || binary.BigEndian.Uint64(piece) > uint64(f.end-f.start) {
-				return stated, 0, ErrMissing
+			var err error
+			stated, size, pieces, err = openFrame(file, f, pieces[1])
+			if err != nil {
+				return stated, 0, err
 			}
-			stated = Hash(piece[lengthBytes:])
-			size, piece = int(binary.BigEndian.Uint64(piece)), piece[headerBytes:]
 		}
-		n, err := w.Write(piece[:min(len(piece), size-written)])
-		if err != nil {
-			return stated, 0, err
+		for _, piece := range pieces {
+			n, err := w.Write(piece[:min(len(piece), size-written)])
+			if err != nil {
+				return stated, 0, err
+			}
+			written += n
 		}
-		written += n
 	}
 	return stated, size, nil
+}
+
+// openFrame takes a frame's first bytes, without their escapes. It returns what they state, and as much of the blob as they give, in two pieces.
+func openFrame(file io.ReaderAt, f frame, first []byte) (stated Hash, size int, pieces [2][]byte, err error) {
+	content, found := bytes.CutPrefix(first, frameStart)
+	if !found || len(content) < headerBytes {
+		return stated, 0, pieces, ErrMissing
+	}
+	length := binary.BigEndian.Uint64(content)
+	stated, pieces[1] = Hash(content[lengthBytes:]), content[headerBytes:]
+	if length&sharingBit != 0 {
+		length &^= sharingBit
+		pieces[0], pieces[1], err = restoreStart(file, f, pieces[1])
+	}
+	if err == nil && length > uint64(f.end-f.start)+uint64(len(pieces[0])) {
+		err = ErrMissing
+	}
+	return stated, int(length), pieces, err
 }
 
 // beforeLastEscape cuts off what may be the start of an escape that goes on in the next piece.

@@ -84,19 +84,13 @@ func (p *pack) all() []frame {
 
 // read returns a frame's blob, or nil if it is damaged or cannot be read.
 func (p *pack) read(f frame) []byte {
-	stored := make([]byte, f.end-f.start)
-	if _, err := p.file.ReadAt(stored, f.start); err != nil {
-		return nil
-	}
-	if hash, blob := decode(stored); hash == f.hash {
-		return blob
-	}
-	return nil
+	blob, _ := readFrame(p.file, f)
+	return blob
 }
 
 // check is read for a blob that need not fit in memory. It returns only its size.
 func (p *pack) check(f frame) (size int, intact bool) {
-	hash, size, err := checkFrame(p.file, f)
+	hash, size, err := checkFrame(io.Discard, p.file, f)
 	return size, err == nil && hash == f.hash
 }
 
@@ -138,26 +132,20 @@ func (p *pack) add(blobs [][]byte) (end int64, _ error) {
 	defer appended.Put(buffer)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	size := 0
-	for _, blob := range blobs {
-		size += len(frameStart) + headerBytes + len(blob)
-	}
-	stored, added := slices.Grow((*buffer)[:0], size), map[Hash]frame{}
+	var (
+		size   int
+		lacked [][]byte
+		hashes []Hash
+	)
 	for _, blob := range blobs {
 		hash := sha256.Sum256(blob)
-		f, held := added[hash]
-		if !held {
-			f = p.frames[hash]
-			held = p.read(f) != nil
+		if _, intact := p.check(p.frames[hash]); intact {
+			end = max(end, p.frames[hash].end)
+		} else if !slices.Contains(hashes, hash) {
+			lacked, hashes, size = append(lacked, blob), append(hashes, hash), size+len(frameStart)+headerBytes+len(blob)
 		}
-		if !held {
-			start := p.size + int64(len(stored))
-			stored = appendFrame(stored, hash, blob)
-			f = frame{hash, start, p.size + int64(len(stored))}
-			added[hash] = f
-		}
-		end = max(end, f.end)
 	}
+	stored, added := appendFrames(slices.Grow((*buffer)[:0], size), p.size, hashes, lacked)
 	if cap(stored) <= maxSpareBytes {
 		*buffer = stored
 	}
@@ -167,10 +155,12 @@ func (p *pack) add(blobs [][]byte) (end int64, _ error) {
 	if _, err := p.store.write(p.file, stored, p.size); err != nil {
 		return 0, p.store.fail(err)
 	}
-	maps.Copy(p.frames, added)
+	for _, f := range added {
+		p.frames[f.hash] = f
+	}
 	p.size += int64(len(stored))
 	p.coolLater()
-	return end, nil
+	return p.size, nil
 }
 
 // coolLater takes the pack out of the kernel's cache once it has not grown for a while, by when its readers have come.

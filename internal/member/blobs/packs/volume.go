@@ -100,15 +100,3 @@ type volume struct {
 	file *os.File
 	table
 }
-
-// read returns [ErrMissing] if the blob's bytes are wrong, and another error if they cannot be read.
-func (v volume) read(e entry) ([]byte, error) {
-	stored := make([]byte, e.End-e.Start)
-	if _, err := v.file.ReadAt(stored, e.Start); err != nil {
-		return nil, err
-	}
-	if hash, blob := decode(stored); blob != nil && hash == e.Hash {
-		return blob, nil
-	}
-	return nil, ErrMissing
-}

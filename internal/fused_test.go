@@ -20,7 +20,7 @@ func TestAReleaseFusesNoProductInAFigure(t *testing.T) {
 	if found := regexp.MustCompile(`-gcflags=all=(\S+)`).FindSubmatch(script); found != nil {
 		flags += " " + string(found[1])
 	}
-	cmd := exec.CommandContext(t.Context(), "go", "build", "-trimpath", flags, module+"internal/eval/metrics", module+"internal/verify/v1/figures")
+	cmd := exec.CommandContext(t.Context(), "go", "build", "-trimpath", flags, module+"internal/eval/metrics")
 	cmd.Env = append(os.Environ(), "GOOS=darwin", "GOARCH=arm64", "CGO_ENABLED=0")
 	assembly, err := cmd.CombinedOutput()
 	count := func(instructions string) int { return len(regexp.MustCompile(instructions).FindAll(assembly, -1)) }

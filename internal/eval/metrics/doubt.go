@@ -22,6 +22,7 @@ type doubt struct {
 	isFrail, isBrink     bool      // so many times the noise would leave it undefined: see [frail] and [brink]
 	most                 float64   // see [Metric.capOf]
 	isRounded            bool      // see [Counts.doubtRoundedErrors]
+	tooFine              string    // why version 1 leaves it out, if the model is finer than its table
 }
 
 // doubtOf takes a formula's value and slope on a table with noise.

@@ -16,7 +16,19 @@ import (
 func averagePrecision(t *table) (float64, slope) { return t.meanPrecision(tiedPrecisions) }
 
 // meanPrecision takes the order of the records within each bin that has room for two risks.
-func (t *table) meanPrecision(inOrder func(found, flagged, positives, records float64) precisionSum) (float64, slope) {
+func (t *table) meanPrecision(inOrder ordering) (float64, slope) {
+	return t.meanPrecisionBy(func(bin int, isPooled bool) ordering {
+		if isPooled || !t.isSingle(bin) {
+			return inOrder
+		}
+		return tiedPrecisions
+	})
+}
+
+// An ordering puts a bin's records in some order, behind those that are found and flagged in higher bins.
+type ordering func(found, flagged, positives, records float64) precisionSum
+
+func (t *table) meanPrecisionBy(orderOf func(bin int, isPooled bool) ordering) (float64, slope) {
 	top := topBin(t)
 	sums := make([]precisionSum, top+1)
 	var value, found, flagged float64
@@ -25,11 +37,7 @@ func (t *table) meanPrecision(inOrder func(found, flagged, positives, records fl
 		if bin == top {
 			positives, records = lists.Sum(t.cells[1][top:]), lists.Sum(t.columns[top:])
 		}
-		if isPooled := bin == top && top < len(t.columns)-1; isPooled || !t.isSingle(bin) {
-			sums[bin] = inOrder(found, flagged, positives, records)
-		} else {
-			sums[bin] = tiedPrecisions(found, flagged, positives, records)
-		}
+		sums[bin] = orderOf(bin, bin == top && top < len(t.columns)-1)(found, flagged, positives, records)
 		value, found, flagged = value+sums[bin].value, found+positives, flagged+records
 	}
 	value /= t.inRow(1)
@@ -159,7 +167,12 @@ func calibrationError(t *table) (float64, slope) {
 }
 
 // risk stands for the risks, or other predictions, of a bin's records.
-func (t *table) risk(bin int) float64 { return float64(target.Predicted(t.target, t.bins.Risks[bin])) }
+func (t *table) risk(bin int) float64 {
+	if t.method.keepsBinValues {
+		return float64(t.bins.Risks[bin])
+	}
+	return float64(target.Predicted(t.target, t.bins.Risks[bin]))
+}
 
 // A band is the bins whose risks lie in one tenth of a range. Single bins hold too few records to show calibration.
 type band struct {

@@ -75,12 +75,20 @@ func secondLargest(sums []float64) float64 { return slices.Sorted(slices.Values(
 // spread returns what the formula gives on a table, half the width of its normal interval, and the shift that allows for its skew.
 func (m Metric) spread(t *table) (centre, reach, lean float64) {
 	centre, slope := m.formula(t)
-	variance := t.samplingVariance(slope) + t.noiseVariance(slope)
+	variance, skew := t.moments(slope)
+	variance += t.noiseVariance(slope)
 	if variance > 0 {
-		skew := t.overRecords(slope, func(s float64) float64 { return s * s * s })
 		lean = skew / variance * (2*z*z + 1) / 6
 	}
 	return centre, z * math.Sqrt(variance), lean
+}
+
+// moments returns the sums of the squares and of the cubes of the records' slopes.
+func (t *table) moments(slope slope) (squares, cubes float64) {
+	if t.method.inOldOrder {
+		return t.momentsFromLeft(slope)
+	}
+	return t.samplingVariance(slope), t.overRecords(slope, func(s float64) float64 { return s * s * s })
 }
 
 // samplingVariance is that of a figure with these slopes. No figure changes when every count is doubled, so they have mean 0.

@@ -126,9 +126,14 @@ func (t *Scored) withAskedLeeway(leeway map[string]float64, most []uint64) map[s
 
 // Leeway returns [Scored.Leeway] for each table, and for the whole.
 func (tables Tables) Leeway(most []uint64) (each []map[string]float64, overall map[string]float64) {
+	return tables.eachAndMeans(func(t *Scored) map[string]float64 { return t.Leeway(most) })
+}
+
+// eachAndMeans returns what each table has by the names of its figures, and the [Tables.Means] of that.
+func (tables Tables) eachAndMeans(of func(*Scored) map[string]float64) (each []map[string]float64, means map[string]float64) {
 	byTable := map[*Scored]map[string]float64{}
 	for i := range tables {
-		each = append(each, tables[i].Leeway(most))
+		each = append(each, of(&tables[i]))
 		byTable[&tables[i]] = each[i]
 	}
 	return each, tables.Means(func(t *Scored) map[string]float64 { return byTable[t] })

@@ -23,6 +23,9 @@ type Method struct {
 	BoundsTrustCounts bool
 	// IgnoresCaps lets an interval reach past a loss's cap, and takes the best constant to be the one for errors that are not clipped.
 	IgnoresCaps bool
+
+	// Only [ScoreByVersion1] sets these. The first does not round a number's predictions to its grid, and the second gives that version's last bits.
+	keepsBinValues, inOldOrder bool
 }
 
 // MethodOf returns the method of a known version of the figures. Version 1 has formulas of its own, but the curves of version 2.

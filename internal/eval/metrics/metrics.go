@@ -7,7 +7,7 @@
 //
 // A figure with nothing to divide by is nil, and null in JSON, where scikit-learn would warn and give 0 or NaN. So is one that
 // noise could put far off, and [Metrics.LeftOut] then says so. The ledger holds only counts: anyone can derive these again.
-// A change to any figure takes a new version of them, and older scores keep theirs: see [Method] and package verify/v1/figures.
+// A change to any figure takes a new version of them, and older scores keep theirs: see [Method] and [Version1].
 package metrics
 
 import (

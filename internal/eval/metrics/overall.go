@@ -138,6 +138,12 @@ func (tables Tables) Overall() Metrics {
 	if len(tables) == 1 {
 		return tables[0].Figures
 	}
+	all, doubts := tables.roughMeans()
+	return all.withheld(doubts)
+}
+
+// roughMeans returns the figures of several tables, with those that are in too much doubt to be shown.
+func (tables Tables) roughMeans() (Metrics, map[string]doubt) {
 	all := Metrics{Intervals: map[string]Interval{}}
 	doubts, kinds := map[string]doubt{}, tables.Kinds()
 	for i := range All {
@@ -165,7 +171,7 @@ func (tables Tables) Overall() Metrics {
 			all.Classes[t.Positive] = all.Classes[t.Positive].withAUROC(&t.Figures)
 		}
 	}
-	return all.withheld(doubts)
+	return all, doubts
 }
 
 func enclosureOfMean(name string, shares []share) (mean Interval, _ bool) {
@@ -186,7 +192,7 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 		if name == "calibration_error" { // its noise is a bias, which does not average out
 			mean.deviation = max(mean.deviation, d.deviation)
 		}
-		mean.isRounded = mean.isRounded || d.isRounded
+		mean.isRounded, mean.tooFine = mean.isRounded || d.isRounded, cmp.Or(d.tooFine, mean.tooFine)
 		mean.pooled, mean.most = mean.pooled+float64(s.weight*d.pooled), mean.most+float64(s.weight*d.most)
 	}
 	mean.deviation = max(mean.deviation, mean.pooled)

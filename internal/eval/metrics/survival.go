@@ -13,21 +13,31 @@ func (t *table) intervals() int                  { return len(t.rows) / 2 }
 func (t *table) censored(interval int) []float64 { return t.cells[2*interval] }
 func (t *table) events(interval int) []float64   { return t.cells[2*interval+1] }
 
-// followedShare is the share of an interval's events for which a record that was censored in it was at risk. That is half, but for
-// the few times that an interval holds at the target's resolution: a record outlives the events at its own time.
-func (t *table) followedShare(interval int) float64 {
-	if t.target.Resolution == 0 {
-		return 0.5
+// tiedShare is the chance that two records in an interval have the very same time. An interval
+// of 4 days holds 4 times if they are recorded in whole days, and the last interval has no end.
+func (t *table) tiedShare(interval int) float64 {
+	grid, resolution := t.target.Grid, float64(t.target.Resolution)
+	if resolution == 0 || interval == len(grid) {
+		return 0
 	}
-	width := float64(t.target.Grid[interval])
+	width := float64(grid[interval])
 	if interval > 0 {
-		width -= float64(t.target.Grid[interval-1])
+		width -= float64(grid[interval-1])
 	}
-	ownTime := 1 / max(math.Round(width/float64(t.target.Resolution)), 1)
-	if t.target.ClosedGrid { // the censored are then those from the interval's start until just before its end
+	return 1 / max(math.Round(width/resolution), 1)
+}
+
+// missedShare is the share of an interval's events for which a record that was censored in it was no longer at risk. That is half, but for
+// the few times that an interval holds at the target's resolution: a record outlives the events at its own time.
+func (t *table) missedShare(interval int) float64 {
+	ownTime := t.tiedShare(interval)
+	switch {
+	case t.method.inOldOrder:
 		return (1 - ownTime) / 2
+	case t.target.ClosedGrid: // the censored are then those from the interval's start until just before its end
+		return 1 - (1-ownTime)/2
 	}
-	return (1 + ownTime) / 2
+	return 1 - (1+ownTime)/2
 }
 
 // padSurvival adds an early event and a late survivor at either end of the risks.
@@ -68,13 +78,13 @@ func survivalCurve(t *table, from, to int) SurvivalCurve {
 	slopes := make([]float64, len(t.rows))     // of the estimate, by a count in each row
 	for i, end := range t.target.Grid {
 		events, censored := lists.Sum(t.events(i)[from:to]), lists.Sum(t.censored(i)[from:to])
-		exposed := t.divisor(atRisk-float64(censored*(1-t.followedShare(i))), 2*bins*float64(t.intervals()-i))
+		exposed := t.divisor(atRisk-float64(censored*t.missedShare(i)), 2*bins*float64(t.intervals()-i))
 		if math.IsNaN(exposed) {
 			break
 		}
 		hazard := min(events/exposed, 1)
 		for row := range slopes { // a later record is at risk in every interval up to its own, so its noise adds up over them
-			inExposed := one(row >= 2*i) - float64(one(row == 2*i)*(1-t.followedShare(i)))
+			inExposed := one(row >= 2*i) - float64(one(row == 2*i)*t.missedShare(i))
 			slopes[row] = float64(slopes[row]*(1-hazard)) - survival*(one(row == 2*i+1)-float64(hazard*inExposed))/exposed
 		}
 		noise := math.Sqrt(t.noise.variance * bins * dot(slopes, slopes))

@@ -16,12 +16,7 @@ var ofShares = map[string]bool{
 
 // LeewayOfMissing is [Tables.Leeway] for records that were left out: how far each figure could be from that of all the records.
 func (tables Tables) LeewayOfMissing(records uint64) (each []map[string]float64, overall map[string]float64) {
-	byTable := map[*Scored]map[string]float64{}
-	for i := range tables {
-		each = append(each, tables[i].leewayOfMissing(records))
-		byTable[&tables[i]] = each[i]
-	}
-	return each, tables.Means(func(t *Scored) map[string]float64 { return byTable[t] })
+	return tables.eachAndMeans(func(t *Scored) map[string]float64 { return t.leewayOfMissing(records) })
 }
 
 func (t *Scored) leewayOfMissing(records uint64) map[string]float64 {

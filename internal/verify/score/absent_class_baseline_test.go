@@ -12,7 +12,7 @@ import (
 
 func TestTheBaselineHoldsWhenAClassHasNoRecords(t *testing.T) {
 	table := target.Tables([]*wire.Target{target.Numbered(3, 0)})[0]
-	s, err := resultOf(nil, &wire.Row{Figures: 2}, []metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 10, 0}, {7, 50, 3}, {0, 0, 0}}}})
+	s, err := resultOf(&wire.Row{Figures: 2}, []metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 10, 0}, {7, 50, 3}, {0, 0, 0}}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,7 +35,7 @@ func TestTheBaselineHoldsWhenALabelHasNoRecords(t *testing.T) {
 		cells := [][]uint64{{100 - positives, 0}, {positives, 0}}
 		constant = append(constant, metrics.Counts{Table: tables[i], Matrix: cells, Histogram: cells, Bins: binningtest.Equal(2)})
 	}
-	s, err := resultOf(nil, &wire.Row{Figures: 2}, constant)
+	s, err := resultOf(&wire.Row{Figures: 2}, constant)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestTheBaselineIsTheScoreOfAModelThatIgnoresThePatient(t *testing.T) {
 	table := target.Tables([]*wire.Target{target.Numbered(3, 0)})[0]
-	s, err := resultOf(nil, &wire.Row{Figures: 2}, []metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 5, 5}, {7, 50, 3}, {1, 2, 17}}}})
+	s, err := resultOf(&wire.Row{Figures: 2}, []metrics.Counts{{Table: table, Matrix: [][]uint64{{10, 5, 5}, {7, 50, 3}, {1, 2, 17}}}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,7 +3,6 @@ package score
 import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	v1 "github.com/tallyboard/tallyboard/internal/verify/v1/figures"
 )
 
 // formulas are one version of the figures, applied to the tables of a score or of a subgroup. [metrics.Tables] describes each method.
@@ -15,7 +14,7 @@ type formulas interface {
 }
 
 // applyFormulas scores some of a row's counts by the version of the figures that the row names.
-func applyFormulas(spec *wire.ChallengeSpec, row *wire.Row, counts []metrics.Counts) (metrics.Tables, formulas, error) {
+func applyFormulas(row *wire.Row, counts []metrics.Counts) (metrics.Tables, formulas, error) {
 	for i := range counts {
 		counts[i].Method = metrics.MethodOf(row.Figures)
 	}
@@ -23,14 +22,14 @@ func applyFormulas(spec *wire.ChallengeSpec, row *wire.Row, counts []metrics.Cou
 		tables, err := metrics.Score(counts...)
 		return tables, tables, err
 	}
-	frozen, err := v1.Of(spec.Targets, row.Bins, counts)
+	first, err := metrics.ScoreByVersion1(counts...)
 	if err != nil {
 		return nil, nil, err
 	}
 	tables := make(metrics.Tables, len(counts))
 	for i := range tables {
-		tables[i] = frozen.Table(i)
+		tables[i] = first.Table(i)
 		tables[i].Counts = counts[i]
 	}
-	return tables, frozen, nil
+	return tables, first, nil
 }

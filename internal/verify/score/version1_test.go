@@ -260,7 +260,7 @@ func writeFigures(t *testing.T, w io.Writer, seed uint64, drawTargets func(*draw
 			counts[i].Signed.Withdrawable = 10
 		}
 	}
-	scored, formulas, err := applyFormulas(spec, &wire.Row{Figures: uint32(seed % 2), Bins: d.bins}, counts)
+	scored, formulas, err := applyFormulas(&wire.Row{Figures: uint32(seed % 2), Bins: d.bins}, counts)
 	if err != nil {
 		t.Fatal(seed, err)
 	}

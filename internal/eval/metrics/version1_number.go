@@ -1,69 +1,14 @@
-package figures
+package metrics
 
 import (
 	"math"
 )
 
-// The formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
+// Version 1's formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
 // Each figure is that of the records with their truth rounded to the grid, and their prediction replaced by its bin's.
 
-func (t *table) truth(row int) float64 { return float64(t.target.Grid[row]) }
-
-// meanLoss is the mean over the records of some function of the prediction less the truth.
-func meanLoss(loss func(float64) float64) formula {
-	return func(t *table) (float64, slope) {
-		return t.mean(func(row, bin int) float64 { return loss(t.risk(bin) - t.truth(row)) })
-	}
-}
-
-func (t *table) mean(of func(row, column int) float64) (float64, slope) {
-	var sum float64
-	for row, counts := range t.cells {
-		for column, count := range counts {
-			sum += float64(count * of(row, column))
-		}
-	}
-	value := sum / t.inAll()
-	return value, func(row, column int) float64 { return (of(row, column) - value) / t.total }
-}
-
-func square(x float64) float64 { return float64(x * x) }
-func signed(x float64) float64 { return x }
-
-// variance is that of the truth.
-func variance(t *table) (float64, slope) {
-	mean, _ := t.mean(func(row, _ int) float64 { return t.truth(row) })
-	return t.mean(func(row, _ int) float64 { return square(t.truth(row) - mean) })
-}
-
-// rSquared is undefined if the truth does not vary, or varies by less than noise could make it seem to.
-func rSquared(t *table) (float64, slope) {
-	missed, missedSlope := meanLoss(square)(t)
-	spread, spreadSlope := variance(t)
-	share := missed / spread
-	if !(spread > swampedWithin*math.Sqrt(t.noiseVariance(spreadSlope))) {
-		share = math.NaN()
-	}
-	return 1 - share, func(row, bin int) float64 {
-		return (float64(share*spreadSlope(row, bin)) - missedSlope(row, bin)) / spread
-	}
-}
-
-// padNumber counts the largest miss twice, to stand for the still larger ones that a test set of this size happened to lack.
-func padNumber(t *table) {
-	row, bin, largest := 0, 0, 0.0
-	for i, counts := range t.cells {
-		for j, count := range counts {
-			if miss := math.Abs(t.risk(j) - t.truth(i)); count > 0 && miss >= largest {
-				row, bin, largest = i, j, miss
-			}
-		}
-	}
-	t.add(row, bin, 1)
-}
-
-// truthRange returns the least and the greatest truth that are rounded to a row.
-func (t *table) truthRange(row int) (low, high float64) {
+// writtenRange returns the least and the greatest truth that are rounded to a row.
+func (t *table) writtenRange(row int) (low, high float64) {
 	low = (t.truth(max(row-1, 0)) + t.truth(row)) / 2
 	high = (t.truth(min(row+1, len(t.rows)-1)) + t.truth(row)) / 2
 	if resolution := float64(t.target.Resolution); resolution > 0 {
@@ -119,13 +64,13 @@ func (t *table) hasWideBins() bool {
 	beyond, slope := t.mean(func(row, bin int) float64 { return math.Max(t.overreach(row, bin)) })
 	seen, _ := meanLoss(math.Abs)(t)
 	most := float64(mostBlurShare*max(seen, t.baselines()["mae"])) + float64(swampedWithin*math.Sqrt(t.noiseVariance(slope)))
-	return t.mayHoldInHugeBin() || (len(t.columns) >= FewestForErrors && beyond > most)
+	return t.mayHoldInHugeBin() || (len(t.columns) >= fewestForErrors && beyond > most)
 }
 
 // isDecidedByLongBins reports whether a few records in a long bin could put a squared error far off, though the bins are not wide.
 // The tail of an honest model can do that too, so as with the spare bins, it costs no other figure.
 func (m Metric) isDecidedByLongBins(t *table) bool {
-	if (m.plain() != "rmse" && m.plain() != "r2") || len(t.columns) < FewestForErrors || t.hasWideBins() {
+	if (m.plain() != "rmse" && m.plain() != "r2") || len(t.columns) < fewestForErrors || t.hasWideBins() {
 		return false
 	}
 	squares, _ := meanLoss(square)(t)
@@ -191,7 +136,7 @@ func (m Metric) isDecidedBySpares(t *table) bool {
 // hiddenByRounding puts every record in the best corner of its cell, and then in the worst.
 func hiddenByRounding(t *table) Hidden {
 	gaps := func(row, bin int) (least, most float64) {
-		truthLow, truthHigh := t.truthRange(row)
+		truthLow, truthHigh := t.writtenRange(row)
 		low, high := t.predictionRange(bin)
 		return max(low-truthHigh, truthLow-high, 0), max(high-truthLow, truthHigh-low)
 	}
@@ -208,61 +153,23 @@ func hiddenByRounding(t *table) Hidden {
 	return Hidden{"mae": mae, "rmse": rmse, "clipped_mae": mae, "clipped_rmse": rmse}
 }
 
-// root is the square root of a mean square, which only noise can make negative.
-func root(meanSquare float64) float64 { return math.Sqrt(max(meanSquare, 0)) }
+// A number with exact counts and at least fewestWithSpares bins had spareBins at either end.
+const spareBins, fewestWithSpares = 3, 32
 
-// predictionGroups is how many points the plot of observed against predicted has, if the model gives so many different predictions.
-const predictionGroups = 10
-
-// observedPoint returns false if the bins hold so few records that noise could put the point far off.
-func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
-	records := t.divisor(total(t.columns[from:to]), float64((to-from)*len(t.rows)))
-	if math.IsNaN(records) {
-		return ObservedPoint{}, false
+// isRow reports whether a bin rounds predictions just as an inner row of the target rounds six or more possible truths.
+func (t *table) isRow(bin, row int) bool {
+	if row <= 0 || row >= len(t.target.Grid)-1 {
+		return false
 	}
-	p, counts := ObservedPoint{Records: uint64(records)}, make([]float64, len(t.rows))
-	for bin := from; bin < to; bin++ {
-		p.Predicted += float64(t.columns[bin]*t.risk(bin)) / records
+	border := func(row int) float32 {
+		return float32((float64(t.target.Grid[row]) + float64(t.target.Grid[row+1])) / 2)
 	}
-	for row := range counts {
-		counts[row] = total(t.cells[row][from:to])
-		p.Observed += float64(counts[row]*t.truth(row)) / records
-	}
-	var squares, ofNoise float64
-	for row, count := range counts {
-		squares += float64((max(count, 0) + float64(t.noise.variance*float64(to-from))) * square(t.truth(row)-p.Observed))
-		ofNoise += float64(t.noise.variance * float64(to-from) * square(t.truth(row)-p.Observed))
-	}
-	// Noise that draws a point towards the middle of the grid also makes it look surer, so it is judged where the model put it too.
-	var atPredicted float64
-	for row := range counts {
-		atPredicted += float64(t.noise.variance * float64(to-from) * square(t.truth(row)-min(max(p.Predicted, t.truth(0)), t.truth(len(counts)-1))))
-	}
-	deviation, tolerated := math.Sqrt(max(ofNoise, atPredicted))/records, MostNoise*(t.truth(len(counts)-1)-t.truth(0))
-	if deviation > tolerated {
-		return ObservedPoint{}, false
-	}
-	reach := z * math.Sqrt(squares) / records
-	if deviation > 0 {
-		reach *= nearLimit(deviation, tolerated)
-	}
-	within := func(value float64) float64 { return min(max(value, t.truth(0)), t.truth(len(counts)-1)) }
-	p.Interval, p.Observed = Interval{within(p.Observed - reach), within(p.Observed + reach)}, within(p.Observed)
-	p.Predicted = min(max(p.Predicted, t.risk(from)), t.risk(to-1))
-	for i := range p.Quartiles {
-		p.Quartiles[i] = shortest(t.target.Grid[quantile(counts, float64(i+1)/4)])
-	}
-	return p, true
+	low, high := t.bins.Range(bin)
+	return border(row)-border(row-1) >= 6*t.target.Resolution && t.bins.Risks[bin] == t.target.Grid[row] && low == border(row-1) && high == border(row)
 }
 
-// quantile returns the first place at which the counts so far reach a share of all.
-func quantile(counts []float64, share float64) int {
-	left := share * total(counts)
-	for i, count := range counts {
-		left -= count
-		if left <= 0 {
-			return i
-		}
-	}
-	return len(counts) - 1
+// wildBeyond returns the predictions that lie a quarter of a grid's range past its ends.
+func wildBeyond(grid []float32) (low, high float32) {
+	first, last := float64(grid[0]), float64(grid[len(grid)-1])
+	return float32(max(first-(last-first)/4, -math.MaxFloat32/2)), float32(min(last+(last-first)/4, math.MaxFloat32/2))
 }

@@ -1,6 +1,10 @@
-package figures
+package metrics
 
-import "math"
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+)
 
 // A table loses what differs within each cell, and so blurs the figures: it makes a model look worse, and the better
 // the model, the more so. [Hidden] is the worst case, which is far too wide for an interval. This file estimates the usual
@@ -17,7 +21,7 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 	case "average_precision":
 		open := max(unordered(t), 0)
 		blind := (1 - value) * min(4*open*open, 1)
-		if area, _ := auroc(t); area < 0.5 { // a model that is the wrong way round is so within its bins too
+		if area, _ := aurocOfVersion1(t); area < 0.5 { // a model that is the wrong way round is so within its bins too
 			below = value * min(2*open, 1)
 		}
 		return below, hiddenByPooling(t, 1) + blind + blurOfPrecision(t)
@@ -36,7 +40,7 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		return below + binsBelow + max(value-counted, 0), above + binsAbove + max(counted-value, 0)
 	case "mae", "rmse", "r2", "mean_error":
 		below, above = m.blurOfNumber(t, value)
-		worstBelow, worstAbove := m.worstOfNumber(t, value, m.plain() == "mae" && below > mostRounding*value)
+		worstBelow, worstAbove := m.worstOfNumber(t, value, m.plain() == "mae" && below > mostOfRounding*value)
 		return max(below, worstBelow), max(above, worstAbove)
 	}
 	return 0, 0
@@ -62,15 +66,15 @@ func blurOfPrecision(t *table) (gain float64) {
 		if flagged == 0 {
 			to = len(t.columns)
 		}
-		positives := max(total(t.cells[1][bin:to]), 0)
-		records := positives + max(total(t.cells[0][bin:to]), 0)
-		if records > 0 && !t.bins.IsTied(bin) {
+		positives := max(lists.Sum(t.cells[1][bin:to]), 0)
+		records := positives + max(lists.Sum(t.cells[0][bin:to]), 0)
+		if records > 0 && !t.isTied(bin) {
 			most := interpolatedPrecisions(found, flagged, positives, positives).value - interpolatedPrecisions(found, flagged, positives, records).value
 			gain += float64(most * records / (flagged + records))
 		}
 		found, flagged = found+positives, flagged+records
 	}
-	area, _ := auroc(t)
+	area, _ := aurocOfVersion1(t)
 	if math.IsNaN(area) { // no negative record can be seen
 		return 0
 	}
@@ -87,7 +91,7 @@ func blurOfBrier(t *table) (below, above float64) {
 		return bin < 0 || bin == len(t.columns) || t.columns[bin] < beside/4
 	}
 	for bin, records := range t.columns {
-		if math.IsNaN(t.divisor(records, 2)) || t.bins.IsTied(bin) {
+		if math.IsNaN(t.divisor(records, 2)) || t.isTied(bin) {
 			continue
 		}
 		from, to := t.bins.Range(bin)
@@ -119,7 +123,7 @@ func either(away, towards, value float64) (below, above float64) {
 // unordered is how much of AUROC rests on the order within bins that the team did not mark as tied.
 func unordered(t *table) (share float64) {
 	for bin := range t.columns {
-		if !t.bins.IsTied(bin) {
+		if !t.isTied(bin) {
 			share += float64(t.cells[0][bin] * t.cells[1][bin])
 		}
 	}
@@ -132,7 +136,7 @@ func unorderedInTime(t *table) (share float64) {
 	for i := range t.intervals() {
 		for bin := range later {
 			later[bin] -= t.censored(i)[bin] + t.events(i)[bin]
-			if !t.bins.IsTied(bin) {
+			if !t.isTied(bin) {
 				share += float64(t.events(i)[bin] * (later[bin] + (t.censored(i)[bin]+t.events(i)[bin])/2))
 			}
 		}
@@ -151,8 +155,8 @@ func unorderedNoise(t *table) float64 {
 	return math.Sqrt(t.noise.variance*squares) / max(2*t.rows[0]*t.rows[1], 1)
 }
 
-// An estimate says too little once rounding makes up mostRounding of the squared error, or an outer bin has mostOutside times an equal share.
-const mostRounding, mostOutside = 0.25, 2.5
+// An estimate says too little once rounding makes up mostOfRounding of the squared error, or an outer bin has mostOutside times an equal share.
+const mostOfRounding, mostOutside = 0.25, 2.5
 
 // worstOfNumber is the blur if every record lies in the best corner of its cell, or in the worst. That is for a model which is
 // finer than its table, or has left its bins. Any other gets only the best case of its outer bins, whose few records can decide a squared error.
@@ -167,11 +171,11 @@ func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, ab
 		low, high := t.predictionRange(bin)
 		added += square(records / t.total * max(t.risk(bin)-low, high-t.risk(bin)))
 	}
-	isCoarse = isCoarse || added > mostRounding*squares || max(t.columns[first], t.columns[last]) > mostOutside*t.total/float64(last-first+1)+z*t.noiseInColumn(0)
+	isCoarse = isCoarse || added > mostOfRounding*squares || max(t.columns[first], t.columns[last]) > mostOutside*t.total/float64(last-first+1)+z*t.noiseInColumn(0)
 	loss := map[string]func(float64) float64{"mae": math.Abs, "rmse": square, "r2": square, "mean_error": signed}[m.plain()]
 	extreme := func(isBest bool) float64 {
 		mean, _ := t.mean(func(row, bin int) float64 {
-			truthLow, truthHigh := t.truthRange(row)
+			truthLow, truthHigh := t.writtenRange(row)
 			low, high := t.predictionRange(bin)
 			least, most := low-truthHigh, high-truthLow
 			switch {
@@ -196,7 +200,7 @@ func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, ab
 func (t *table) roundings() (byRow, byBin []float64) {
 	byRow, byBin = make([]float64, len(t.rows)), make([]float64, len(t.columns))
 	for row := range byRow {
-		low, high := t.truthRange(row)
+		low, high := t.writtenRange(row)
 		byRow[row] = (high-low)*(high-low+2*float64(t.target.Resolution))/12 + square((low+high)/2-t.truth(row))
 	}
 	for bin := range byBin {
@@ -221,7 +225,7 @@ func (m Metric) blurOfNumber(t *table, value float64) (below, above float64) {
 	byRow, byBin := t.roundings()
 	ties, heaps := make([]float64, len(t.rows)), 0.0
 	for row := range byRow {
-		low, high := t.truthRange(row)
+		low, high := t.writtenRange(row)
 		ties[row] = min(high-low, float64(t.target.Resolution)) / 2
 		heaps += float64(3 * byRow[row] * square(t.rows[row]/t.total))
 	}

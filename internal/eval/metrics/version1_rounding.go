@@ -1,4 +1,4 @@
-package figures
+package metrics
 
 import (
 	"math"
@@ -19,8 +19,8 @@ type roundingLimit struct{ mae, rmse, deviations, fewest float64 }
 // clippedLimit keeps it within about a tenth, which is also what noise may do to it.
 var plainLimit, clippedLimit = roundingLimit{0.018, 0.018, 3.25, 1}, roundingLimit{0.25, 0.12, 1.75, 100}
 
-// FewestForErrors is the number of bins from which errors are held to those limits. With fewer, the organiser has chosen coarse ones.
-const FewestForErrors = 16
+// fewestForErrors is the number of bins from which errors are held to those limits. With fewer, the organiser has chosen coarse ones.
+const fewestForErrors = 16
 
 // isTooRounded reports whether rounding could put an error of a number past its limit, if the mean square may also be too high by overstated.
 func (m Metric) isTooRounded(t *table, overstated float64) bool {
@@ -28,7 +28,7 @@ func (m Metric) isTooRounded(t *table, overstated float64) bool {
 	if m.source == clippedTable {
 		limit = clippedLimit
 	}
-	if len(t.columns) < FewestForErrors {
+	if len(t.columns) < fewestForErrors {
 		return false
 	}
 	byRow, byBin := t.roundings()
@@ -100,7 +100,7 @@ func overstatedByOneBin(t *table) (most float64) {
 func (t *table) offsets() []float64 {
 	offsets := make([]float64, len(t.rows))
 	for row := range offsets {
-		low, high := t.truthRange(row)
+		low, high := t.writtenRange(row)
 		elsewhere := func(truth float64) float64 {
 			if step := t.target.Resolution; step > 0 { // as a record's decimals are read, since the last bit decides where a half goes
 				truth = math.Round(truth/float64(step)) * shortest(step)
@@ -123,9 +123,9 @@ func addedToMAE(t *table) float64 {
 	isRow, heaps := make([]bool, len(t.columns)), 0.0
 	for bin := range isRow {
 		row, _ := slices.BinarySearch(t.target.Grid, t.bins.Risks[bin])
-		isRow[bin] = t.bins.IsRow(bin, t.target, row)
+		isRow[bin] = t.isRow(bin, row)
 		if isRow[bin] {
-			heap := min(max(standsOut(t.rows, row, t.truthRange), standsOut(t.columns, bin, t.predictionRange)), t.cells[row][bin])
+			heap := min(max(standsOut(t.rows, row, t.writtenRange), standsOut(t.columns, bin, t.predictionRange)), t.cells[row][bin])
 			heaps += float64(square(heap/t.total) * byRow[row])
 		}
 	}

@@ -1,32 +1,14 @@
-package figures
+package metrics
 
 import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The formulas on a table of survival. Each interval of time has a row for the records that were censored in it, and then
-// one for those that had the event. The columns are bins of rising risk.
-
-func (t *table) intervals() int                  { return len(t.rows) / 2 }
-func (t *table) censored(interval int) []float64 { return t.cells[2*interval] }
-func (t *table) events(interval int) []float64   { return t.cells[2*interval+1] }
-
-// tiedShare is the chance that two records in an interval have the very same time. An interval
-// of 4 days holds 4 times if they are recorded in whole days, and the last interval has no end.
-func (t *table) tiedShare(interval int) float64 {
-	grid, resolution := t.target.Grid, float64(t.target.Resolution)
-	if resolution == 0 || interval == len(grid) {
-		return 0
-	}
-	width := float64(grid[interval])
-	if interval > 0 {
-		width -= float64(grid[interval-1])
-	}
-	return 1 / max(math.Round(width/resolution), 1)
-}
+// Version 1's formulas on a table of survival, which estimate the C-index on the exact times.
 
 // pairs has, for one record in each cell, how many records it can be compared with, and against how many its risk is in the right order.
 type pairs struct{ comparable, concordant [][]float64 }
@@ -42,7 +24,7 @@ func pairsOf(t *table) pairs {
 	}
 	// add credits the pairs of an event in one row with a record in another, of which this share can be compared.
 	add := func(row int, others []float64, share float64, isFirst bool) {
-		all, below := total(others), 0.0
+		all, below := lists.Sum(others), 0.0
 		for bin, count := range others {
 			right := below + count/2
 			if !isFirst {
@@ -82,17 +64,17 @@ func (t *table) sum(each [][]float64) (sum float64) {
 	return sum
 }
 
-// fewestExtrapolated is the number of intervals from which they are short enough for [cIndex] to extrapolate.
+// fewestExtrapolated is the number of intervals from which they are short enough for [extrapolatedCIndex] to extrapolate.
 const fewestExtrapolated = 8
 
-// extrapolated is the share of what longer intervals would lose that [cIndex] adds. It would be a third if a model told as little
+// extrapolated is the share of what longer intervals would lose that [extrapolatedCIndex] adds. It would be a third if a model told as little
 // apart within each interval. It tells more in the first and the last, which hold the tails, and a strong one all the more: 0.37 to 0.5 was measured.
 const extrapolated = 0.45
 
-// cIndex is Harrell's concordance index. What is lost of it by not knowing the order within an interval grows with the square of
+// extrapolatedCIndex is Harrell's concordance index. What is lost of it by not knowing the order within an interval grows with the square of
 // the interval's length. So it adds a part of what would be lost as well if the intervals were twice as long (Richardson, 1911).
 // It does not do so for the bins, since a team chooses those, and could gain by it.
-func cIndex(t *table) (float64, slope) {
+func extrapolatedCIndex(t *table) (float64, slope) {
 	value, fineSlope := concordance(t)
 	joined, weight := t.joinedIntervals()
 	if weight == 0 {
@@ -104,7 +86,7 @@ func cIndex(t *table) (float64, slope) {
 	}
 }
 
-// joinedIntervals returns the table with its intervals joined in pairs, and its weight in [cIndex]. That is less than
+// joinedIntervals returns the table with its intervals joined in pairs, and its weight in [extrapolatedCIndex]. That is less than
 // extrapolated if an interval holds few times, and 0 if each holds one, for then nothing was lost.
 func (t *table) joinedIntervals() (joined *table, weight float64) {
 	grid := t.target.Grid
@@ -120,10 +102,8 @@ func (t *table) joinedIntervals() (joined *table, weight float64) {
 			longer.Grid = append(longer.Grid, end)
 		}
 	}
-	joined = &table{target: longer, rows: make([]float64, 2*len(longer.Grid)+2), columns: make([]float64, len(t.columns))}
-	for range joined.rows {
-		joined.cells = append(joined.cells, make([]float64, len(t.columns)))
-	}
+	joined = newTable(2*len(longer.Grid)+2, len(t.columns))
+	joined.target = longer
 	for row, counts := range t.cells {
 		for bin, count := range counts {
 			joined.add(t.joinedRow(row), bin, count)
@@ -158,14 +138,14 @@ func concordance(t *table) (float64, slope) {
 	}
 }
 
-// A C-index is held within MostConcordanceGap of the exact one in a table with FewestForConcordance bins or more.
+// A C-index is held within mostConcordanceGap of the exact one in a table with fewestForConcordance bins or more.
 // With fewer, the organiser has chosen a coarse figure.
-const MostConcordanceGap, FewestForConcordance = 0.005, 16
+const mostConcordanceGap, fewestForConcordance = 0.005, 16
 
 // fits reports whether what a bin loses is judged. A tied one loses nothing. A crowded one does not fit the model,
 // and is left to the interval and the bound, as for any bins that a team supplies.
 func (t *table) fits(bin int) bool {
-	return !t.bins.IsTied(bin) && t.columns[bin] <= 3*t.total/float64(len(t.columns))
+	return !t.isTied(bin) && t.columns[bin] <= 3*t.total/float64(len(t.columns))
 }
 
 // lostWithinBins estimates what the C-index loses because a model goes on ordering the records within bins that fit it. A bin
@@ -193,7 +173,7 @@ func lostWithinBins(t *table) float64 {
 // equal shares of the events, but not for one that is crowded, as with a long tail of early events. It makes up for less if there are few intervals,
 // or few times in each. A model that is next to perfect also orders the pairs in one bin, however few of the events its neighbours hold.
 func lostInTable(t *table) float64 {
-	value, _ := cIndex(t)
+	value, _ := extrapolatedCIndex(t)
 	skill, inBins, crowded := math.Abs(value-0.5), lostWithinBins(t), 0.0
 	for i := range t.intervals() {
 		crowded = max(crowded, t.rows[2*i+1]*(t.rows[2*i+1]-1)*(1-t.tiedShare(i)))
@@ -224,15 +204,15 @@ func outdoesSurvival(t *table) string {
 	case intervals <= 16 && len(t.columns) >= 24 && t.noise.variance > 0: // no limit is promised with noise
 		deviations = 2.8
 	}
-	lost, chance, most := lostInTable(t), deviations*chanceInOrder(t), MostConcordanceGap+unorderedInTimeNoise(t)
+	lost, chance, most := lostInTable(t), deviations*chanceInOrder(t), mostConcordanceGap+unorderedInTimeNoise(t)
 	switch together := math.Hypot(0.8*lost, chance); { // the estimate of that loss is on the high side
 	case lost > most || (together > most && lost > chance):
 		return tooFine
 	case together > most:
-		return FewEvents
+		return fewEvents
 	}
 	// Few bins lose enough, and so do heaps and a strong model on few events, that chance must be added to that in full. With noise no limit is promised.
-	value, _ := cIndex(t)
+	value, _ := extrapolatedCIndex(t)
 	hasFewBins := len(t.columns) < 24
 	isStrongOnFew := len(t.target.Grid) > fewestExtrapolated && math.Abs(value-0.5) > 0.3 && chance > most/2
 	if t.noise.variance > 0 || (!hasFewBins && !t.target.Heaped && !isStrongOnFew) {
@@ -244,19 +224,19 @@ func outdoesSurvival(t *table) string {
 	switch {
 	case t.target.Heaped && isCensoredAtStart(t):
 		return earlyExits
-	case IsTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t) || hidesHeaps(t))):
+	case isTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t) || hidesHeaps(t))):
 		return heapedTimes
 	case lost+float64(3.25*chanceInOrder(t)) > most:
-		return FewEvents
+		return fewEvents
 	}
 	return ""
 }
 
-// IsTooHeaped reports whether no model has a C-index for a time with exact counts. In the smallest tables, no estimate of what heaps hide held.
+// isTooHeaped reports whether no model has a C-index for a time with exact counts. In the smallest tables, no estimate of what heaps hide held.
 // Nor did one if few intervals have the step of the visits, and not one in which times are written: a table then takes those between the visits for tied.
-func IsTooHeaped(t *wire.Target) bool {
+func isTooHeaped(t *wire.Target) bool {
 	hasStepOfVisits := !slices.Contains([]float32{0, 0.001, 0.01, 0.1, 1}, t.Resolution)
-	return t.Heaped && t.Bins >= FewestForConcordance && (t.Bins < 24 || (len(t.Grid) <= 16 && hasStepOfVisits))
+	return t.Heaped && t.Bins >= fewestForConcordance && (t.Bins < 24 || (len(t.Grid) <= 16 && hasStepOfVisits))
 }
 
 // hidesHeaps reports whether a table of 32 intervals or fewer has over a fiftieth of its pairs in unknown order.
@@ -284,7 +264,7 @@ func restsOnFew(t *table) bool {
 // and extrapolation makes up for little between heaps. So each pair in unknown order counts for a part of the model's skill, which grows
 // as extrapolation has less weight. The parts were measured, as journal/bugs/W252-only-some-times-are-of-visits.md says.
 func lostAmongHeaps(t *table) float64 {
-	value, _ := cIndex(t)
+	value, _ := extrapolatedCIndex(t)
 	_, weight := t.joinedIntervals()
 	part := 0.6 - 0.5*weight/extrapolated
 	if len(t.target.Grid) <= 16 { // a heap then leaves the other times so few that extrapolation makes up for less
@@ -357,7 +337,7 @@ func hiddenByIntervals(t *table) Hidden {
 		right, wrong = right+below, wrong+above
 		couldBeRight, couldBeWrong = couldBeRight+unknown+censoredBelow, couldBeWrong+unknown+censoredAbove
 	}
-	value, _ := cIndex(t)
+	value, _ := extrapolatedCIndex(t)
 	highest, lowest := (right+couldBeRight)/(right+wrong+couldBeRight), right/(right+wrong+couldBeWrong)
 	if defined(value+highest+lowest) == nil {
 		return nil
@@ -367,7 +347,7 @@ func hiddenByIntervals(t *table) Hidden {
 
 // ordered counts the pairs of one of these records and one of the others, by whether the other's bin is below, the same or above.
 func ordered(these, others []float64) (below, same, above float64) {
-	passed, all := 0.0, total(others)
+	passed, all := 0.0, lists.Sum(others)
 	for bin, count := range these {
 		below += float64(count * passed)
 		same += float64(count * others[bin])
@@ -377,54 +357,19 @@ func ordered(these, others []float64) (below, same, above float64) {
 	return below, same, above
 }
 
-// padSurvival adds an early event and a late survivor at either end of the risks.
-func padSurvival(t *table) {
-	for _, row := range []int{1, len(t.rows) - 2} {
-		t.add(row, 0, 1)
-		t.add(row, len(t.columns)-1, 1)
+// extrapolatedLeeway lets each misreported record be the one that is in the most pairs, and turn every one of them.
+// Which pairs can be compared follows from the truth alone.
+func extrapolatedLeeway(t *table, moved float64) float64 {
+	turned := func(t *table) float64 {
+		comparable, most := pairsOf(t).comparable, 0.0
+		for _, row := range comparable {
+			most = max(most, row[0])
+		}
+		return moved * most / (t.sum(comparable) / 2)
 	}
-}
-
-// riskGroups is how many Kaplan-Meier curves a score has, if its model gives so many different risks.
-const riskGroups = 4
-
-// riskWords names so many groups.
-var riskWords = [riskGroups + 1][]string{1: {"all"}, 2: {"lower", "higher"}, 3: {"lowest", "middle", "highest"}, 4: {"lowest", "low", "high", "highest"}}
-
-// survivalCurve is the life-table form of the estimate, in which a censored record is at risk for half of its interval.
-// The intervals are from Greenwood's variance and the noise. The curve ends where too few records are left to go on, or noise could put it far off.
-func survivalCurve(t *table, from, to int) SurvivalCurve {
-	atRisk, bins := total(t.columns[from:to]), float64(to-from)
-	curve := SurvivalCurve{Records: uint64(max(atRisk, 0)), Points: []SurvivalPoint{}}
-	survival, shown, variance := 1.0, 1.0, 0.0 // the last is Greenwood's, of the logarithm
-	slopes := make([]float64, len(t.rows))     // of the estimate, by a count in each row
-	for i, end := range t.target.Grid {
-		events, censored := total(t.events(i)[from:to]), total(t.censored(i)[from:to])
-		exposed := t.divisor(atRisk-float64(censored*(1-t.tiedShare(i)))/2, 2*bins*float64(t.intervals()-i))
-		if math.IsNaN(exposed) {
-			break
-		}
-		hazard := min(events/exposed, 1)
-		for row := range slopes { // a later record is at risk in every interval up to its own, so its noise adds up over them
-			inExposed := one(row >= 2*i) - one(row == 2*i)*(1-t.tiedShare(i))/2
-			slopes[row] = float64(slopes[row]*(1-hazard)) - survival*(one(row == 2*i+1)-float64(hazard*inExposed))/exposed
-		}
-		noise := math.Sqrt(t.noise.variance * bins * dot(slopes, slopes))
-		survival *= 1 - hazard
-		if hazard < 1 {
-			variance += max(hazard, 0) / (exposed * (1 - hazard))
-		}
-		if noise > MostNoise || t.noise.variance*bins > square(2*MostNoise*exposed) {
-			break
-		}
-		shown = min(shown, max(survival, 0)) // only noise could make it rise
-		reach := z * math.Hypot(survival*math.Sqrt(variance), noise*nearLimit(noise, MostNoise))
-		ends := Interval{min(max(survival-reach, 0), shown), min(survival+reach, 1)}
-		if reach == 0 { // no events yet, or no survivors
-			ends = wilson(shown*exposed, exposed)
-		}
-		curve.Points = append(curve.Points, SurvivalPoint{Time: shortest(end), Survival: shown, Interval: ends, AtRisk: uint64(atRisk)})
-		atRisk -= events + censored
+	bound := turned(t)
+	if joined, weight := t.joinedIntervals(); weight > 0 {
+		bound += float64(weight * (bound + turned(joined)))
 	}
-	return curve
+	return clip(bound, 0)
 }

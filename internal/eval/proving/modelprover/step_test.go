@@ -107,7 +107,7 @@ func (r *firstRound) answer(t testing.TB, f *form.Form, withdrawn []int, c stepC
 	round := form.RoundOf(f.Spec, f.Tally)
 	counts := round.Counts(results.Counts, round.Sum(m.Losses, r.kinds, results.Outcomes, withdrawn), f.Enrolment.Records, uint64(f.Spec.Noise.Withdrawals))
 	plaintext = f.Plaintext(counts, f.Noise(stepKey, counts))
-	report := &wire.Report{TallyId: f.Tally.Id, NoiseWidth: f.Tally.NoiseWidth, Outcomes: commitments}
+	report := &wire.Report{TallyId: f.Tally.Id, NoiseWidth: f.Tally.NoiseWidth, Outcomes: commitments, Attachment: wire.Hash(nil)}
 	report.Proved = must(tallyprover.SeededReport(f.Key, must(f.Statement()), plaintext, nil, [32]byte{3}))
 	report.Inference = must(results.Prove(t.Context(), coin.Value{}, [32]byte{3}, 1))
 	return proving.Sent{Form: f, Model: m, Features: r.features, Report: report, Row: must(f.Sent(report, f.Enrolment.Key))}, plaintext

@@ -309,7 +309,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 			card = own
 		}
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.tallies.Run, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
+		start(m.tallies.Run, m.watchMemory, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
 			func(ctx context.Context) { m.membership.Expose(ctx, &m.doubleSigns) })
 	}

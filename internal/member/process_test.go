@@ -11,3 +11,10 @@ func TestAMemberUsesTheCoresThatItsMachineItsSettingsAndItsMemoryAllow(t *testin
 		}
 	}
 }
+
+func TestTheLeastBoundIsEnoughForAUsualLedgerAndNotForAThousandHospitals(t *testing.T) {
+	cfg := Config{MemoryMiB: 1024, Cores: 4}
+	if usual, wide := cfg.neededMiB(40*384<<10+2000*15<<10), cfg.neededMiB(1000*384<<10); usual > 1024 || wide != 1280 {
+		t.Errorf("it needs %d MiB for 40 hospitals and a full queue, and %d for 1,000", usual, wide)
+	}
+}

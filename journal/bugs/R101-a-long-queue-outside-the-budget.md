@@ -1,6 +1,6 @@
 # R101: a long queue still holds memory outside a member's budget
 
-**Status:** open. Totals, sums, shares and the notes on each report are in the budget, and the queue is bounded by its reports. The notes on each tally, a sum that is larger than its room, and checks under way are still outside.
+**Status:** open only for a member that has warned that its bound is too small, or whose large room is full. Everything is charged to the budget, but tallies' states cannot be evicted.
 
 **Found by:** an attack on the list of bounds.
 
@@ -124,3 +124,10 @@ They are now charged with their tally's total. Once that has given way, the note
 `tallies.TestATallyWhoseTotalHasGivenWayKeepsNoNotesOnCountedReports` was seen to fail without that. No member was run as a process for it. A team that waits for such a tally gets its reports only after the seal.
 
 Left outside are some 10 KiB for each sealed tally, a sum that is larger than its room, and the checks under way. The marked test still fails.
+
+## Narrowed again: the rest is charged
+Each tally's state, the part of a sum beyond its room and each core's checks are now taken from the capacity, so the pools give way to them. A member works out from the ledger what its hospitals, its queue and its widest sum hold.
+It warns at its start, and within a minute of any growth, if its bound is too small for that and for honest work. It does not refuse to start, which would turn a long queue into an outage.
+
+`tallies.TestThePoolsGiveWayToTheStatesOfABacklog` was seen to fail without the charge. The marked test is unchanged and still fails: its 60 states alone are six times its capacity, which is such a member.
+To pass it, a member would have to drop the states of sealed tallies and take them up again in an order that all share.

@@ -19,7 +19,7 @@ type Capacity struct {
 	size  int
 	used  int // by the rooms, and by what the pools are charged
 	rooms int // the rooms' part of that
-	// crowds is what the parties of crowded pools are spared. It leaves the pools less, but never less than floor.
+	// crowds is what the parties of crowded pools are spared, and what [Capacity.Hold] has been told of. It leaves the pools less, but never less than floor.
 	crowds, floor int
 	stretch       int     // see Stretch
 	pools         []*Pool // those that are charged for something
@@ -57,6 +57,18 @@ const MostSpared = 1024
 // it is taken from what the capacity has for all its pools. Beyond that, they are spared so much more among them.
 func (b *Capacity) CrowdedPool(size, sparedEach, sparedTogether int) *Pool {
 	return &Pool{capacity: b, size: b.Stretched(size), spared: sparedEach, sparedTogether: sparedTogether, crowded: true}
+}
+
+// Hold takes from the pools what can neither wait nor be evicted, until release is called.
+func (b *Capacity) Hold(size int) (release func()) {
+	add := func(size int) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.crowds += size
+		b.trim()
+	}
+	add(size)
+	return func() { add(-size) }
 }
 
 // free is negative if the pools must give something up.

@@ -101,6 +101,21 @@ func TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing(t *testing.T) {
 	}
 }
 
+func TestWhatIsHeldLeavesThePoolsLessUntilItIsReleased(t *testing.T) {
+	b := NewCapacity(0)
+	b.Limit(100, 20)
+	pool := b.Pool(100)
+	flood := fill(pool, "flood")
+	release := b.Hold(30)
+	beside := *flood
+	b.Hold(1000)()
+	least := *flood
+	release()
+	if later := fill(pool, "later"); beside != 70 || least != 20 || *flood+*later != 100 {
+		t.Errorf("a flood holds %d beside 30, %d beside too much, and %d afterwards", beside, least, *flood+*later)
+	}
+}
+
 func TestOnlySoManyOfACrowdAreSparedAndTheOthersGiveWay(t *testing.T) {
 	const each, floor = 2, 20
 	b := NewCapacity(0)

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"maps"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -14,6 +17,24 @@ import (
 
 // noteBytes is about what the notes on one report take, with its entries in the total.
 const noteBytes = 512
+
+// stateBytes is about what a tally takes beside its total and its shelf: its state, its decrypter and its seal. The pools give way to that.
+func stateBytes(seats int) int { return 12<<10 + 64*seats }
+
+// HeldBytes returns about the most that the ledger's hospitals, pending tallies and widest sum take of a member's capacity without giving way.
+func HeldBytes(v *ledger.View) (_ int, err error) {
+	const hospitalBytes = 384 << 10 // what each is spared for its link and its stream
+	defer state.Catch(&err)
+	directory, agenda := state.Directories.Edit(v, state.Only), state.Agendas.Edit(v, state.Only)
+	var mostSeats, sum int
+	for _, name := range directory.Challenges {
+		if challenge := state.Challenges.Must(v, name); !challenge.Closed || len(agenda.Collecting)+len(agenda.Decrypting) > 0 {
+			seats := len(state.Panels.Must(v, form.TestPanel(name)).Seats)
+			mostSeats, sum = max(mostSeats, seats), max(sum, tally.AccumulatorBytes(form.Layout(challenge.Spec).Published(), seats, challenge.Spec.Noise != nil))
+		}
+	}
+	return len(directory.Hospitals)*hospitalBytes + (len(agenda.Collecting)+len(agenda.Decrypting))*stateBytes(mostSeats) + sum, nil
+}
 
 // forgetCounted drops the notes that a tally without a total can do without, and returns their seats. The caller holds the lock.
 func (d *tallyState) forgetCounted(progress *wire.Progress) (seats []uint32) {

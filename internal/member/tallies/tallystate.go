@@ -137,7 +137,9 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	d.life, d.end = context.WithCancel(w.life)
 	d.needed, d.publish = context.WithCancel(d.life)
 	d.memory.pool = w.totals.pool
+	release := fair.Memory.Hold(stateBytes(len(d.panel)))
 	context.AfterFunc(d.life, func() {
+		release()
 		w.inference.models.Remove(string(d.id))
 		d.giveUpTotal()
 		d.shelf.close()

@@ -60,6 +60,7 @@ type totalMemory struct {
 // complete runs work that adds the rest of a cohort to a total. The pool then takes the total over, if it can.
 func (ts totals) complete(ctx context.Context, d *tallyState, cohort int, work func() error) error {
 	return ts.room.Do(ctx, d.totalBytes(cohort, true), func() error {
+		defer fair.Memory.Hold(max(d.totalBytes(cohort, true)-totalsRoomBytes, 0))()
 		d.mu.Lock()
 		d.memory.inRoom = true
 		d.memory.release()

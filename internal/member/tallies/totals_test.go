@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/tallies"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -159,6 +160,43 @@ func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheCapacity(t *testing.T) {
 	grown := liveBytes() - before
 	if grown > 2*capacity {
 		t.Errorf("the sealed tallies hold %d KiB, with a capacity of %d", grown>>10, capacity>>10)
+	}
+}
+
+func TestThePoolsGiveWayToTheStatesOfABacklog(t *testing.T) {
+	b := backlogOf(t, "ada", "bob", "cat")
+	hasRoom := func() bool {
+		claim := fair.Memory.Pool(smallCapacity).Claim(fair.Owner{"other"}, smallCapacity/3, func() {})
+		if claim != nil {
+			claim.Release()
+		}
+		return claim != nil
+	}
+	if !hasRoom() {
+		t.Fatal("the pools have no room before any tally has a state")
+	}
+	fair.Memory.Limit(0, 0) // so that no total or shelf is in a pool
+	b.seal(b.numbers...)
+	b.awaitShares()
+	fair.Memory.Limit(smallCapacity, 0)
+	if hasRoom() {
+		t.Error("the pools have as much room beside 60 sealed tallies")
+	}
+}
+
+func TestWhatAMemberHoldsFollowsItsHospitalsItsQueueAndItsWidestSum(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.Spec("exact"), slices.Repeat([]uint64{1000}, 20), "ada")
+	idle := lt.Must(tallies.HeldBytes(c.View()))
+	for i := range 10 {
+		c.Save("ada", "exact", fmt.Sprint(i))
+	}
+	queued := lt.Must(tallies.HeldBytes(c.View()))
+	spec := c.NoisySpec("noisy", 1, 1)
+	spec.Targets[0].Bins = 128
+	c.Launch(spec, slices.Repeat([]uint64{1000}, 20), "ada")
+	if wide := lt.Must(tallies.HeldBytes(c.View())); idle < 20*384<<10 || queued-idle < 10*10<<10 || wide-queued < 20*256*64 {
+		t.Errorf("it holds %d bytes at rest, %d with a queue, and %d with a wide sum", idle, queued, wide)
 	}
 }
 

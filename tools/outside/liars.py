@@ -30,7 +30,7 @@ from consortium import API_PORT, read, write
 from network import CLIENTS
 
 FRONT_PORT = 23000
-PING, PONG = 2**32 - 1, 2**32 - 2
+PING, PONG, BEAT = 2**32 - 1, 2**32 - 2, 2**32 - 3
 ENDED = (OSError, EOFError, h2.exceptions.H2Error)
 QUERIES = {"Read": api_pb2.ReadRequest, "Watch": api_pb2.ReadRequest, "GetBoard": api_pb2.BoardRequest, "GetReceipt": api_pb2.ReceiptRequest}
 LISTS = {"GetBoard": (api_pb2.BoardPage, "rows"), "GetBlocks": (api_pb2.Blocks, "blocks"), "GetReports": (api_pb2.Reports, "reports"),
@@ -262,8 +262,11 @@ class Fronts:
         async def messages(source, pings_to):
             while True:
                 length, = struct.unpack(">I", await source.readexactly(4))
-                if length < PONG:
+                if length < BEAT:
                     yield await source.readexactly(length)
+                elif length == BEAT:
+                    if pings_to is not writer:
+                        pings_to.write(struct.pack(">I", BEAT))
                 elif length == PING:
                     pings_to.write(struct.pack(">I", PING if pings_to is not writer else PONG))
                 else:

@@ -79,7 +79,7 @@ func (b *Broadcaster) Recall() {
 // Heartbeat is how often a hospital that owes a report makes sure that every member has heard from it.
 const Heartbeat = time.Second
 
-// Beat pings each member that has been sent nothing, or has answered nothing, within the last [Heartbeat].
+// Beat lets each member hear from the hospital, and pings those that owe it an answer and have given none within the last [Heartbeat].
 func (b *Broadcaster) Beat() {
 	for _, r := range b.present().routes {
 		r.beat()

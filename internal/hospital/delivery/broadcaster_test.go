@@ -56,6 +56,8 @@ const testCredit = 32
 
 // pipe is a stream to a member that is only a call.
 type pipe struct {
+	pings, beats atomic.Int32
+
 	call    call
 	life    context.Context
 	end     context.CancelFunc
@@ -104,7 +106,8 @@ func (p *pipe) Receive(message any) error {
 func (p *pipe) Together(sends func() error) error { return sends() }
 func (p *pipe) MayHoldBytes() bool                { return !p.isEmpty.Load() }
 func (p *pipe) SetLimit(bytes int)                { p.limit.Store(int64(bytes)) }
-func (p *pipe) Ping() error                       { return nil }
+func (p *pipe) Ping() error                       { p.pings.Add(1); return nil }
+func (p *pipe) Beat() error                       { p.beats.Add(1); return nil }
 func (p *pipe) RoundTrip() time.Duration          { return ms }
 func (p *pipe) Close() error                      { p.end(); return nil }
 
@@ -381,4 +384,26 @@ func TestAReportThatIsPutOffIsMadeAnewOnceAnotherIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyAMemberThatOwesAnAnswerIsAskedForOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := broadcasterTo(t, hang, hang, hang, hang)
+		after := func(heartbeats int) [2]int32 {
+			for range heartbeats {
+				time.Sleep(Heartbeat)
+				b.Beat()
+			}
+			synctest.Wait()
+			p := b.present().routes[0].stream.(*pipe)
+			return [2]int32{p.pings.Swap(0), p.beats.Swap(0)}
+		}
+		if got := after(3); got != [2]int32{1, 3} { // a new stream measures its round trip
+			t.Errorf("an idle stream had these pings and beats: %v", got)
+		}
+		go b.Ask(t.Context(), 1, new(wire.Request), Consent{}, func(int, *wire.Answer) (bool, error) { return false, nil })
+		if got := after(3); got != [2]int32{3, 0} {
+			t.Errorf("one with a request had %v", got)
+		}
+	})
 }

@@ -193,3 +193,16 @@ func TestALowerLimitEndsAStreamOnlyIfALongerMessageIsComing(t *testing.T) {
 		}
 	}
 }
+
+func TestABeatIsNeitherAnsweredNorTakenForAMessage(t *testing.T) {
+	s, err := dial(t, identity.NewKey(), serveWithLimits(t, echo)).Open(t.Context(), GossipStream)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	sent, got := &wire.Blob{Data: []byte("after")}, make([]byte, headerBytes)
+	err = errors.Join(s.Beat(), s.Send(sent))
+	if _, readErr := io.ReadFull(s.reader, got); errors.Join(err, readErr) != nil || int(binary.BigEndian.Uint32(got)) != len(wire.Encode(sent))+32 { // the echo has the key
+		t.Errorf("got %x: %v, %v", got, err, readErr)
+	}
+}

@@ -31,6 +31,12 @@ func (c *Client) Post(ctx context.Context, entry *wire.Entry) error {
 	return err
 }
 
+// PostOnce is [Client.Post] without that background, for a caller that follows the ledger and would post again.
+func (c *Client) PostOnce(ctx context.Context, entry *wire.Entry) error {
+	_, err := c.post(ctx, c.key, entry)
+	return err
+}
+
 // An acceptance is a member's claim to have got an entry in.
 type acceptance struct {
 	*member

@@ -14,12 +14,13 @@ import (
 // would make this hospital absent. One that is idle or quick sends none. The ledger keeps
 // the timer of one that was away, so that one speaks as soon as it is back. Claims of overruns go the same way.
 func (c *coordinator) stayPresent(ctx context.Context) {
-	for ctx.Err() == nil {
+	for isRepeat := false; ctx.Err() == nil; {
 		d, newDuties := c.Duties.Get()
 		seats, newSeats := c.Seats.Get()
 		patience := seats.SignOfLife()
 		working, newClaims := c.claims.unheard(d)
 		if len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
+			isRepeat = false
 			select {
 			case <-newClaims:
 			case <-newDuties:
@@ -29,9 +30,14 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 			continue
 		}
 		// An acceptance is only one member's word. If the record still says the same after
-		// a pause, the entry goes again, most likely through another member.
+		// a pause, the entry goes again, and then until an honest member has it.
+		post := c.Site.Client.PostOnce
+		if isRepeat {
+			post = c.Site.Client.Post
+		}
+		isRepeat = true
 		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
-		err := c.Site.Client.Post(posting, &wire.Entry{Generation: d.GenerationToName(), Step: &wire.Entry_Working{Working: working}})
+		err := post(posting, &wire.Entry{Generation: d.GenerationToName(), Step: &wire.Entry_Working{Working: working}})
 		cancel()
 		c.Log.Debug("sent a sign of life", "height", d.Height, "error", err)
 		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))

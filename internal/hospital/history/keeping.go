@@ -16,7 +16,7 @@ import (
 // This file writes how far the ledger has got, in the data folder and in the witness. A report waits for that, so it takes one wait for the disk.
 
 const (
-	// certificateFile, in the data folder, has a recent one, for a hospital whose witness is lost.
+	// certificateFile, in the data folder, has a recent one, for a hospital whose witness is lost. It is a log like the witness.
 	certificateFile = "certificate"
 	// hungAfter is how long one sync may take.
 	hungAfter = 3 * time.Second
@@ -136,7 +136,7 @@ func (m *Memory) keep() error {
 		if err := m.Witness(heightOf(newest)); err != nil {
 			return err
 		}
-		if err := durable.WriteFile(filepath.Join(m.site.Data, certificateFile), wire.Encode(newest), 0o600); err != nil {
+		if err := addTo(filepath.Join(m.site.Data, certificateFile), testimony{certificate: newest}); err != nil {
 			return err
 		}
 		m.keptCertificate = newest

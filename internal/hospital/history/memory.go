@@ -57,8 +57,7 @@ func Open(s *site.Site, ownsFolder bool) (*Memory, error) {
 		return nil, err
 	}
 	witness := readWitness(s.Witness) // first, since a running node may be writing both
-	stored, _ := os.ReadFile(filepath.Join(s.Data, certificateFile))
-	m.keptCertificate = decodeCertificate(stored)
+	m.keptCertificate = readWitness(filepath.Join(s.Data, certificateFile)).certificate
 	if heightOf(witness.certificate) > heightOf(m.keptCertificate) {
 		m.keptCertificate = witness.certificate
 	}

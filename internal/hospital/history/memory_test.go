@@ -234,3 +234,18 @@ func TestAnEmptyFolderDoubtsThePixelsOfLargeImagesThatWereScored(t *testing.T) {
 		t.Errorf("it doubts %q", doubted)
 	}
 }
+
+func TestAFolderKeepsTheNewestCertificateWithoutItsWitness(t *testing.T) {
+	h := newHome(t)
+	h.seeABlock(h.start())
+	lt.Must(0, os.WriteFile(filepath.Join(h.dir, certificateFile), wire.Encode(h.Certify(h.Block().Checkpoint)), 0o600)) // as version 3 did
+	for range 3 {
+		lt.Must(0, os.RemoveAll(h.witness))
+		m := h.start()
+		if got := heightOf(m.site.Certificate.Load()); got != h.At.Height {
+			t.Fatalf("it has the certificate of height %d, and not %d", got, h.At.Height)
+		}
+		h.seeABlock(m)
+		lt.Must(0, m.keep())
+	}
+}

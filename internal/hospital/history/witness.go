@@ -86,6 +86,16 @@ func openWitness(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 }
 
+// addTo appends to a log, which takes a quarter of the time of replacing a file, or else begins it.
+func addTo(path string, t testimony) error {
+	file, err := openWitness(path)
+	if err != nil {
+		return durable.WriteFile(path, t.line(), 0o600)
+	}
+	_, err = file.Write(t.line())
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 // forgetWitness is for a hospital that goes over to another history.
 func (m *Memory) forgetWitness() error {
 	if WitnessedHeight(m.site.Witness) == 0 {

@@ -7,15 +7,16 @@ package sysmon
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static _Atomic int isSlack;
+static _Atomic int slack, isSlack;
 
 static void slacken(int signal) {
-	prctl(PR_SET_TIMERSLACK, 2000000);
+	prctl(PR_SET_TIMERSLACK, slack);
 	isSlack = 1;
 }
 
 // Without privileges a thread can set only its own slack, so it is sent a signal that Go and the C library have no use for.
-static void slackenTimersOf(int thread) {
+static void slackenTimersOf(int thread, int ns) {
+	slack = ns;
 	struct sigaction action = {.sa_handler = slacken, .sa_flags = SA_ONSTACK | SA_RESTART};
 	sigfillset(&action.sa_mask);
 	if (sigaction(SIGRTMAX, &action, 0) == 0 && syscall(SYS_tgkill, getpid(), thread, SIGRTMAX) == 0) {
@@ -29,16 +30,24 @@ import "C"
 
 import (
 	"os"
+	"runtime"
 	"strconv"
+	"time"
 )
 
 // Calm lets that thread sleep for 2 ms at a time. After each message it would otherwise wake every 20 microseconds, which adds
 // a fifteenth to a small node's CPU. If this fails, the process only uses that much more. It returns once that is done, so a process may then confine itself.
 //
+// A process with one thread is a small hospital's, which no score waits for. There it sleeps for 10 ms, and so long can a sync hold up other work.
+//
 // No other thread must get so much slack. One that is about to take a goroutine from another first sleeps for 3 microseconds.
 func Calm() {
+	slack := 2 * time.Millisecond
+	if runtime.GOMAXPROCS(0) == 1 {
+		slack = 10 * time.Millisecond
+	}
 	if thread := sysmonThread(); thread != 0 {
-		C.slackenTimersOf(C.int(thread))
+		C.slackenTimersOf(C.int(thread), C.int(slack))
 	}
 }
 

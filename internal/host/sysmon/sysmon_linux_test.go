@@ -36,7 +36,7 @@ func TestOnlyAThreadThatRunsNoGoroutineIsCalmed(t *testing.T) {
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
 		slack, err := os.ReadFile(fmt.Sprintf("/proc/%d/timerslack_ns", sysmonThread()))
 		switch {
-		case os.IsPermission(err), strings.TrimSpace(string(slack)) == "2000000":
+		case os.IsPermission(err), strings.TrimSpace(string(slack)) == map[bool]string{false: "2000000", true: "10000000"}[runtime.GOMAXPROCS(0) == 1]:
 			return
 		case time.Since(began) > time.Minute:
 			t.Fatalf("its slack is %q: %v", slack, err)

@@ -33,7 +33,7 @@
 // its counts into the job's weights: job.go, round.go and consent.go.
 //
 // timetable.go opens and closes challenges, and amend.go changes them. After the close, final.go starts a tally for each team's
-// chosen submission, and jointseal.go seals those together.
+// chosen submission, and jointseal.go seals those together. centred.go has the steps that may follow.
 //
 // sequence.go orders each key's requests, and deadlines.go says when time alone changes the verdict on one.
 //

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -30,7 +32,7 @@ func HasClaimed(progress *wire.Progress, member uint32) bool {
 // so honest members agree whichever shares reached them first.
 func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool {
 	t := s.decrypting(decryption.Tally)
-	if t == nil || len(decryption.ShareSet) != wire.HashSize || len(decryption.Counts) != s.Decrypted(t) {
+	if t == nil || len(decryption.ShareSet) != wire.HashSize || len(decryption.Counts) != s.Decrypted(t) || (decryption.Carried != nil) != t.Carries {
 		return false
 	}
 	if hasCoin := len(decryption.Coin) > 0; hasCoin != (t.NoiseWidth != 0) || (hasCoin && len(decryption.Coin) != tally.CoinSize) {
@@ -42,11 +44,11 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 		return false
 	}
 	i := slices.IndexFunc(progress.Claims, func(c *wire.Claim) bool {
-		return slices.Equal(c.Counts, decryption.Counts) && bytes.Equal(c.Coin, decryption.Coin)
+		return slices.Equal(c.Counts, decryption.Counts) && bytes.Equal(c.Coin, decryption.Coin) && proto.Equal(c.Carried, decryption.Carried)
 	})
 	if i < 0 {
 		i = len(progress.Claims)
-		progress.Claims = append(progress.Claims, &wire.Claim{Counts: decryption.Counts, Coin: decryption.Coin})
+		progress.Claims = append(progress.Claims, &wire.Claim{Counts: decryption.Counts, Coin: decryption.Coin, Carried: decryption.Carried})
 	}
 	claim := progress.Claims[i]
 	claim.Members, claim.Merits = append(claim.Members, member), append(claim.Merits, decryption.Merit)
@@ -54,7 +56,7 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 		claim.ShareSets = append(claim.ShareSets, decryption.ShareSet)
 	}
 	if len(claim.Members) >= s.quorum {
-		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: decryption.Sharing, Coin: claim.Coin}
+		t.Result = &wire.Result{At: s.now(), Counts: claim.Counts, ShareSets: claim.ShareSets, Sharing: decryption.Sharing, Coin: claim.Coin, Carried: claim.Carried}
 		if s.takesMerit(t) {
 			s.noteScore(t, progress, median(claim.Merits))
 		}
@@ -62,8 +64,11 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 		remove(&s.agenda.Decrypting, t.Number)
 		if job := s.JobOf(t); job != nil {
 			s.finishRound(job, t)
-		} else {
+		} else if t.Step == nil {
 			s.addRow(t)
+		}
+		if t.Carries || t.Step != nil {
+			s.goOnCentred(t)
 		}
 	}
 	return true

@@ -10,7 +10,7 @@ import (
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Suspension, Key, Board, EpochsOf, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
+//	challenge   Challenge, Suspension, Key, Board, EpochsOf, and Panel and Account for its test panel; if it has a final, also Final and CentredRound, with its Panel, Account and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
@@ -18,7 +18,7 @@ import (
 //	code        Code
 //	allowance   Allowance
 //	submission  Submission, Status
-//	tally       Tally, Status
+//	tally       Tally, Status, and for a step its Final, and Tally for each finalist
 //	job         Job, JobStatus
 //	motion      Ballot, Roster
 //	lie         Lie
@@ -87,6 +87,9 @@ func (v *View) answer(query *wire.Query) (err error) {
 	default:
 		err = wire.Refuse(wire.Reason_REASON_MALFORMED, "this query is empty")
 	}
+	if t.GetStep() != nil {
+		v.unsealed(v.finalOn(t.Panel)) // which reads every finalist
+	}
 	if t != nil {
 		_, err = v.Status(t)
 	}
@@ -110,6 +113,7 @@ func (v *View) readChallenge(name string) error {
 		state.Boards.Get(v, form.FinalPanel(name))
 		state.Accounts.Get(v, form.PanelOfFinal(challenge.Spec))
 		state.Finals.Get(v, name)
+		v.centredRound(name)
 	}
 	if !challenge.Open && !challenge.Closed && challenge.Spec.SameRecordsAs != "" { // for [View.Foresee]
 		v.cohortsOn(form.TestPanel(name))

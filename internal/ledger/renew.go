@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -89,7 +90,7 @@ func (s *step) countLateness(duty *wire.Duty, t *wire.Tally) *wire.Duty {
 	case !s.isProgress(duty, t):
 	case !leaseOfDuty(duty).hasRunOut(leaseMs(duty.Panel, s.SpecOf(duty.Panel)), s.faulty):
 		duty.LateInARow = 0
-	case !isInTime && t.Job == nil && t.Entered == 0:
+	case !isInTime && t.Job == nil && !form.IsInFinal(t):
 		duty.LateInARow++
 		if n := duty.LateInARow; n != 1 && n != 4 && n != 16 && n%64 != 0 {
 			return nil

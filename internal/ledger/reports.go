@@ -40,7 +40,7 @@ func (v *View) asked(t *wire.Tally) []uint32 {
 	if job := v.JobOf(t); job != nil {
 		return job.Seats
 	}
-	if t.Entered != 0 {
+	if form.IsInFinal(t) {
 		return v.finalSeats(t.Panel)
 	}
 	return celled(state.Panels.Must(v, t.Panel))

@@ -31,7 +31,7 @@ const maxNarrowings = 2
 
 // mayBeNarrowed reports whether a tally is a study's.
 func (v *View) mayBeNarrowed(t *wire.Tally) bool {
-	return drawsOnPanel(t) && t.Entered == 0 && v.SpecOf(t.Panel).Noise.Study
+	return drawsOnPanel(t) && !form.IsInFinal(t) && v.SpecOf(t.Panel).Noise.Study
 }
 
 // narrow begins a study's tally again, if its cohort has grown to need a tenth less noise than it was widened to. A study has no second try.
@@ -68,8 +68,12 @@ func (s *step) widenFinal(finalists []*wire.Tally, seats []uint32) {
 	for _, t := range finalists {
 		s.widen(t, len(seats))
 	}
+	s.renewPatience(finalists[0].Panel, seats)
+}
+
+func (s *step) renewPatience(panel string, seats []uint32) {
 	for _, seat := range seats {
-		_, duty := s.seated(finalists[0].Panel, seat)
+		_, duty := s.seated(panel, seat)
 		duty.IdleMs, duty.IdleProposers = 0, nil
 	}
 }

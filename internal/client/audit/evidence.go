@@ -100,7 +100,11 @@ func (a *auditor) scores(ctx context.Context) Check {
 
 // score has the client check a receipt, and then sees that it is about the tally that the replay gave.
 func (a *auditor) score(ctx context.Context, checkpoints *checkpoint.Verifier, replayed *wire.Tally) error {
-	fetched, err := a.Client.Receipt(ctx, replayed.Id)
+	fetch := a.Client.Receipt
+	if replayed.Step != nil { // whose proofs take no model
+		fetch = a.Client.ReceiptWithInference
+	}
+	fetched, err := fetch(ctx, replayed.Id)
 	if err != nil {
 		return err
 	}
@@ -242,6 +246,9 @@ func (a *auditor) falseShare(ctx context.Context, v *ledger.View, keyEpoch uint3
 
 // sum does not use a receipt, since the tally may have no score yet.
 func (a *auditor) sum(ctx context.Context, v *ledger.View, key *tally.Key, t *wire.Tally) (*tally.Sum, error) {
+	if isSpare(t) {
+		return v.SpareSum(key, t)
+	}
 	panel, err := v.Panel(t.Panel)
 	if err != nil {
 		return nil, err

@@ -24,6 +24,9 @@ func (r *Record) proofsDue(scores []*wire.Tally) Check {
 
 func (a *auditor) modelOf(t *wire.Tally) []byte {
 	submission, _ := form.SubmissionOf(t) // the replay has read it
+	if t.Step != nil {
+		return nil
+	}
 	return a.Client.HeldModel(a.record.challenges[submission.GetChallenge()].GetSpec(), submission.GetModel())
 }
 
@@ -31,7 +34,7 @@ func (a *auditor) modelOf(t *wire.Tally) []byte {
 func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 	proved, held := 0, 0
 	for _, t := range published {
-		if t.Proof == nil {
+		if t.Proof == nil || t.Step != nil {
 			continue
 		}
 		proved++
@@ -48,11 +51,14 @@ func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 // checkInference checks a report's proof of inference, or returns errNoModel.
 func (a *auditor) checkInference(hospital string, sent proving.Sent) (err error) {
 	form := sent.Form
-	file := a.modelOf(form.Tally)
-	if file == nil {
+	switch file := a.modelOf(form.Tally); {
+	case form.Tally.Step != nil:
+		sent.Model, err = proving.StepModel(form)
+	case file == nil:
 		return errNoModel
+	default:
+		sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file)
 	}
-	sent.Model, err = proving.ModelOf(form.Spec, form.Tally, file)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"maps"
-	"math/big"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -49,6 +48,8 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 		case t.Seal == nil && t.Dropped != nil:
 		case t.Seal == nil:
 			accounts[t.Panel].Reserved += t.Reserved
+		case t.Step != nil: // whose cost is checked with its round
+			accounts[t.Panel].Spent += t.Seal.Cost
 		case hospitals < 2 || t.Seal.Cost != noiseCost(tablesOf(spec), hospitals, t.NoiseWidth, isGaussian):
 			c.find("tally %d was not charged what its noise and its cohort cost", t.Number)
 		case !isGaussian && t.Seal.Cost > ownBudget(spec)/fewestScores:
@@ -80,7 +81,7 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 	return c
 }
 
-func isSubmission(t *wire.Tally) bool { return !isFinalist(t) && !isRescore(t) }
+func isSubmission(t *wire.Tally) bool { return !isFinalist(t) && !isRescore(t) && t.Step == nil }
 
 // tablesOf returns in how many noised counts a record is: one for each target and each part of its loss, and one for each class that is
 // set against the rest, both among all the records and in a subgroup of each grouping. Each region of a mask counts as a target.
@@ -97,12 +98,8 @@ func tablesOf(spec *wire.ChallengeSpec) (tables int) {
 // noiseCost is 1.02·tables / ((hospitals − 1)·4a(a + 1)/3), in billionths and rounded up. In a study it is tables / ((hospitals − 1)·(a/1024)²).
 func noiseCost(tables, hospitals int, width uint32, study bool) uint64 {
 	a := int64(width)
-	cost := big.NewRat(1_020_000_000*int64(tables), int64(hospitals-1))
-	cost.Mul(cost, big.NewRat(3, 4*a)).Mul(cost, big.NewRat(1, a+1))
 	if study {
-		cost.SetFrac64(1_000_000_000*int64(tables), int64(hospitals-1))
-		cost.Mul(cost, big.NewRat(1024, a)).Mul(cost, big.NewRat(1024, a))
+		return up(times(1_000_000_000, int64(tables), 1024, 1024), times(int64(hospitals-1), a, a)).Uint64()
 	}
-	whole, rest := new(big.Int).QuoRem(cost.Num(), cost.Denom(), new(big.Int))
-	return whole.Uint64() + uint64(rest.Sign())
+	return up(times(1_020_000_000, int64(tables), 3), times(int64(hospitals-1), 4, a, a+1)).Uint64()
 }

@@ -23,17 +23,18 @@ const (
 // Check returns the verdicts on all that has been observed.
 func (r *Record) Check() []Check {
 	tallies := r.inOrder()
-	sealed := slices.DeleteFunc(slices.Clone(tallies), func(t *wire.Tally) bool { return t.Seal == nil })
+	sealed := slices.DeleteFunc(slices.Clone(tallies), func(t *wire.Tally) bool { return t.Seal == nil || isSpare(t) }) // which sums no report of its own
 	seals, testSets := r.seals, r.testSets
 	seals.Name, seals.Claim = "seals", fmt.Sprintf(
 		"%d of %d tallies have been sealed, each once and before its score; no submission, seal or score ever changed or disappeared", len(sealed), len(tallies))
 	testSets.Name, testSets.Claim = "test sets", fmt.Sprintf("none of the %d enrolled test sets changed after its challenge opened", len(r.enrolments))
-	scores := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
+	charged := slices.DeleteFunc(tallies, func(t *wire.Tally) bool { return t.Job != nil })
+	scores := slices.DeleteFunc(slices.Clone(charged), func(t *wire.Tally) bool { return t.Step != nil })
 	firstScores := slices.DeleteFunc(slices.Clone(scores), isRescore)
 	submissions := slices.DeleteFunc(slices.Clone(firstScores), isFinalist)
 	return []Check{
-		quotas(submissions), r.times(firstScores), r.checkFinals(firstScores), r.checkEpochs(scores), r.checkRescoring(scores), r.checkSetAside(scores), r.proofsDue(scores),
-		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.shares(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(scores), r.sharedRecords(), r.checkInvitations(),
+		quotas(submissions), r.times(firstScores), r.checkFinals(firstScores), r.centredRounds(charged), r.checkEpochs(scores), r.checkRescoring(scores), r.checkSetAside(scores), r.proofsDue(scores),
+		seals, testSets, r.cohorts(sealed), r.subtraction(sealed), r.shares(sealed), r.checkBoards(scores), r.budgets(sealed), r.noise(charged), r.sharedRecords(), r.checkInvitations(),
 	}
 }
 

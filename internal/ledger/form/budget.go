@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/centred"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,6 +40,9 @@ func SizeNoise(spec *wire.ChallengeSpec, hospitals int) Sizing {
 
 // SizeFinalNoise is SizeNoise for a final. Its one cohort can lose more hospitals, since each must report on every finalist.
 func SizeFinalNoise(spec *wire.ChallengeSpec, hospitals, finalists int) Sizing {
+	if MayCentre(spec, finalists) {
+		return SizeSealedNoise(spec, OwnBudget(spec.Noise)*centred.FirstPercent/100/uint64(finalists), hospitals)
+	}
 	if spec.SealedFinal {
 		return SizeSealedNoise(spec, OwnBudget(spec.Noise)/uint64(finalists), hospitals)
 	}
@@ -113,6 +117,9 @@ func CheckNoise(spec *wire.ChallengeSpec) error {
 
 // SealCost returns what a tally with noise costs over a cohort of so many hospitals.
 func SealCost(spec *wire.ChallengeSpec, t *wire.Tally, hospitals int) uint64 {
+	if IsSpare(t) {
+		return privacy.GaussianWidth(t.NoiseWidth).CostOfSums(len(t.Step.Finalists), RoundOf(spec, t).Steps, hospitals)
+	}
 	if t.Step != nil {
 		return RoundOf(spec, t).Cost(t.NoiseWidth, hospitals)
 	}

@@ -123,6 +123,9 @@ func (f *Form) expected() (none tally.SentReport, _ error) {
 		if FormatOf(f.Tally).Slack {
 			layout.AddSlack(statement, e.Records)
 		}
+		if f.Tally.Carries {
+			statement.Bounds = append(statement.Bounds, SpareWidth(f.Spec, f.Tally).Bound())
+		}
 		layout.AddNoise(statement, WidthOf(f.Spec, f.Tally))
 		return tally.SentReport{Statement: statement, Decrypted: layout.Decrypted(), Noised: layout.NoisedPlaces(), Adjustments: layout.FirstAdjustment(e.Records), Units: layout.Units(WidthOf(f.Spec, f.Tally)), Hospital: e.Key}, nil
 	}

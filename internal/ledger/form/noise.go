@@ -23,7 +23,7 @@ func DrawNoise(hospital *identity.Key, consortium, tallyID []byte, width privacy
 	return width.Draw(hospital.Derive("score noise", consortium, tallyID, binary.BigEndian.AppendUint32(nil, uint32(width)), training.Bytes(noised)), len(noised), ofSums...)
 }
 
-// Noise returns what ends a hospital's report on a submission: the noise of its counts, or nil if the tally has none.
+// Noise returns what ends a hospital's report on a submission: any spare noise and then that of its counts, or nil if the tally has none.
 // A round of training gets its noise from [training.Plan.Counts].
 func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {
@@ -37,7 +37,12 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if layout.IsPair() {
 		own = layout.NoiseWidths(width)
 	}
-	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, layout.Remaining(counts), own...)
+	noise := DrawNoise(hospital, f.Consortium, f.Tally.Id, width, layout.Remaining(counts), own...)
+	if f.Tally.Carries {
+		loss, _ := lossOf(f.Spec, f.Tally)
+		return append(DrawNoise(hospital, f.Consortium, wire.Digest("spare", f.Tally.Id), SpareWidth(f.Spec, f.Tally), layout.Remaining(counts)[loss:][:1]), noise...)
+	}
+	return noise
 }
 
 // CheckWidth refuses a score's tally that lacks the noise which its challenge calls for, or has noise which that does not.

@@ -40,7 +40,7 @@ func InPhase(spec *wire.ChallengeSpec, final bool) *wire.ChallengeSpec {
 
 // TermsOf is [InPhase] for the phase that a tally is in.
 func TermsOf(spec *wire.ChallengeSpec, t *wire.Tally) *wire.ChallengeSpec {
-	return InPhase(spec, t.Entered != 0)
+	return InPhase(spec, IsInFinal(t))
 }
 
 // LayoutIn returns the layout of the reports on a submission that brings these bins, in one phase.

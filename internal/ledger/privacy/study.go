@@ -33,6 +33,11 @@ func GaussianCost(sensitivity, sigma uint64, parties int) uint64 {
 	return gaussianCost(product(sensitivity, sensitivity), sigma, parties)
 }
 
+// CostOfSums returns what so many sums with this noise cost together, if a record moves each by up to so many steps.
+func (w Width) CostOfSums(sums int, steps uint64, hospitals int) uint64 {
+	return gaussianCost(product(uint64(sums), steps, steps), uint64(w.Stated()), hospitals-1)
+}
+
 // gaussianCost is ρ = Δ² / (2 · parties · σ²), given Δ².
 func gaussianCost(squared *big.Int, sigma uint64, parties int) uint64 {
 	if sigma == 0 || parties < 1 {

@@ -20,7 +20,7 @@ const MaxRescores = 128
 func RescoreID(previous []byte) []byte { return wire.Digest("rescore", previous) }
 
 // IsFirstScore reports whether a tally is a submission's own, and none that the rules began.
-func IsFirstScore(t *wire.Tally) bool { return t.Job == nil && t.Entered == 0 && t.Rescores == 0 }
+func IsFirstScore(t *wire.Tally) bool { return t.Job == nil && !form.IsInFinal(t) && t.Rescores == 0 }
 
 // IsCollecting reports whether a tally still takes reports.
 func IsCollecting(t *wire.Tally) bool { return t.Seal == nil && t.Dropped == nil && !t.ForFinal }
@@ -87,15 +87,18 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 	}, nil
 }
 
-// WasGivenUp reports whether a tally is a second score or a finalist that the rules dropped as hopeless. Its submission's own score stands.
+// WasGivenUp reports whether a tally is a second score, a finalist or a step that the rules dropped as hopeless. Its submission's own score stands.
 func WasGivenUp(t *wire.Tally) bool {
-	return (t.GetRescores() != 0 || t.GetEntered() != 0) && t.Dropped != nil && t.Grounds == wire.Grounds_GROUNDS_UNSPECIFIED
+	return (t.GetRescores() != 0 || t.GetEntered() != 0 || t.GetStep() != nil) && t.Dropped != nil && t.Grounds == wire.Grounds_GROUNDS_UNSPECIFIED
 }
 
 // WhyGivenUp says why the rules dropped a tally that [WasGivenUp].
 func WhyGivenUp(t *wire.Tally) string {
 	if t.Entered != 0 {
 		return WhyNeverRanked
+	}
+	if t.Step != nil {
+		return "a hospital of the final's cohort did not finish it in time, or the ledger was recovered"
 	}
 	return "the ranking no longer needed it, or its model is not proved and a hospital could not finish it; the first score stands"
 }

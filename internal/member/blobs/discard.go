@@ -44,7 +44,7 @@ func (k *Keeper) discard(ctx context.Context) error {
 	for number := range agenda.Tallies {
 		submission, err := replica.Get(k.Replica, func(v *ledger.View) (*wire.Submission, error) {
 			t, err := v.Tally(number + 1)
-			if err != nil || t.Job != nil {
+			if err != nil || t.Submission == nil {
 				return nil, err
 			}
 			return form.SubmissionOf(t)

@@ -123,7 +123,7 @@ func (k *Keeper) holdsTally(number uint64) bool {
 	return err == nil && len(k.lacking(append(model, reports...))) == 0
 }
 
-// blobsOf returns a tally with its reports and its model. A round of training has no model.
+// blobsOf returns a tally with its reports and its model. A round of training has no model, nor has a step.
 func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, err error) {
 	err = k.Replica.Read(func(v *ledger.View) (err error) {
 		t, err = v.Tally(number)
@@ -133,7 +133,7 @@ func (k *Keeper) blobsOf(number uint64) (t *wire.Tally, model, reports []Ref, er
 		reports, err = k.reportsOf(v, t)
 		return err
 	})
-	if err != nil || t.Job != nil {
+	if err != nil || t.Submission == nil {
 		return t, nil, reports, err
 	}
 	submission, err := form.SubmissionOf(t)

@@ -22,6 +22,9 @@ import (
 // Other tallies wait for use, so it must wait for no peer.
 func (w *Worker) withSum(ctx context.Context, d *tallyState, t *wire.Tally, use func(*tally.Sum) error) error {
 	defer steps.Time("sum")()
+	if form.IsSpare(t) {
+		return w.withSpare(ctx, d, t, use)
+	}
 	d.summing.Lock()
 	defer d.summing.Unlock()
 	d.mu.Lock()

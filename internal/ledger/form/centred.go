@@ -1,0 +1,69 @@
+package form
+
+import (
+	"errors"
+	"math/big"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// With a centred round, the finalists' own tallies are only the first round of a sealed final, and take a quarter of its budget.
+
+const (
+	// FewestCentred is how many proved finalists it takes. Fewer have little noise as it is, and two of them could choose every patient's weight.
+	FewestCentred = 5
+	// mostCarried bounds the finalists times the hospitals, since a step's receipt has what each finalist carries of each hospital.
+	mostCarried = 1 << 16
+)
+
+func checkCentred(spec *wire.ChallengeSpec) error {
+	switch {
+	case !spec.CentredRound:
+	case !spec.SealedFinal || spec.Noise == nil || spec.Inference == wire.Inference_INFERENCE_OFF:
+		return errors.New("centred_round needs a sealed final, noise, and proofs of inference")
+	case len(spec.Targets) != 1 || len(spec.Targets[0].Classes) != 2 || spec.Targets[0].Loss.GetRule() != wire.Loss_RULE_BRIER || spec.RankBy != "brier":
+		return errors.New("centred_round is for one label of two classes, ranked by its summed Brier score")
+	}
+	return nil
+}
+
+// IsInFinal reports whether a tally is a finalist's, or a step of a centred round.
+func IsInFinal(t *wire.Tally) bool { return t.Entered != 0 || t.Step != nil }
+
+// WillCentre reports whether a final gets its centred round, if so many of its finalists are proved and its hospitals have these records.
+// One that is not proved is ranked by the first round alone, so those must be the fewer. Otherwise the finalists take the whole budget.
+func WillCentre(spec *wire.ChallengeSpec, finalists, proved int, records []uint64) bool {
+	return MayCentre(spec, proved) && 2*proved > finalists &&
+		len(records) > 0 && finalists*len(records) <= mostCarried && StepFits(spec, proved, records)
+}
+
+// MayCentre is all that the terms show of [WillCentre].
+func MayCentre(spec *wire.ChallengeSpec, finalists int) bool {
+	return spec.CentredRound && finalists >= FewestCentred
+}
+
+// lossOf returns where the summed loss of all the records lies among a finalist's noised counts, and the σ of each hospital's noise on it.
+func lossOf(spec *wire.ChallengeSpec, finalist *wire.Tally) (place int, sigma uint32) {
+	layout := ShapeOf(spec, finalist)
+	return layout.Noised() - len(layout.Sums()), layout.SumWidths(WidthOf(spec, finalist))[0].Stated()
+}
+
+// Kept returns those of some published finalists that go into the centred round: all but the ones whose loss lies above the median
+// by more than 4 deviations of its noise, and by more than 6 times what the lower quartile lies below. A model that is wild
+// on many patients, so as to lower their weights, has such a loss. The finalists have one cohort and one width, and so the same offsets.
+func Kept(spec *wire.ChallengeSpec, finalists []*wire.Tally) []*wire.Tally {
+	place, sigma := lossOf(spec, finalists[0])
+	loss := func(t *wire.Tally) int64 { return int64(t.Result.Counts[place]) }
+	// All of these are four times as large, which makes the quartiles whole.
+	losses := slices.Sorted(slices.Values(lists.Map(finalists, loss)))
+	quartile := func(n int) int64 {
+		below, part := (len(losses)-1)*n/4, int64((len(losses)-1)*n%4)
+		return (4-part)*losses[below] + part*losses[min(below+1, len(losses)-1)]
+	}
+	noise := new(big.Int).SetUint64(uint64(sigma) * uint64(sigma))
+	noise.Sqrt(noise.Mul(noise, big.NewInt(16*16*int64(len(finalists[0].Seal.Cohort)))))
+	limit := quartile(2) + max(noise.Int64(), 6*(quartile(2)-quartile(1)))
+	return slices.DeleteFunc(slices.Clone(finalists), func(t *wire.Tally) bool { return 4*loss(t) > limit })
+}

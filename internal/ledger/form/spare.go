@@ -1,0 +1,68 @@
+package form
+
+import (
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/centred"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A centred round needs every hospital of the cohort again, and one that disliked the first round could leave. So a finalist's reports
+// have a second noise for the summed loss, just before their other noise. It is sized for the budget that the centred sums would take,
+// and members add it only in the spare: a step that the ledger seals in place of those.
+//
+// The spare has no reports of its own. Members put its ciphertexts on the ledger with each finalist's plaintext, and the finalist's receipt checks them.
+
+// IsSpare reports whether a tally is that step.
+func IsSpare(t *wire.Tally) bool { return t.GetStep().GetKind() == wire.Step_KIND_SPARE }
+
+// SpareWidth returns that of a finalist's spare noise. Over any cohort it costs at most 70/25 of what the finalist's own tally does.
+func SpareWidth(spec *wire.ChallengeSpec, finalist *wire.Tally) privacy.Width {
+	tables := Layout(spec).CountsPerRecord() * centred.WeighedPercent / centred.FirstPercent
+	return WidthOf(spec, finalist).ForSums(1, uint64(spec.Targets[0].Loss.GetSteps()), tables)
+}
+
+// Carry adds what a centred round needs of one checked report on a finalist. Call it in the cohort's order.
+func (f *Form) Carry(to *wire.Carried, report *wire.Report) error {
+	sent, err := f.expected()
+	if err != nil {
+		return err
+	}
+	if len(report.Proved) < len(sent.Statement.Bounds)*group.CiphertextSize {
+		return errors.New("the report lacks ciphertexts")
+	}
+	at := func(place int) []byte { return report.Proved[place*group.CiphertextSize:][:group.CiphertextSize] }
+	loss, _ := lossOf(f.Spec, f.Tally)
+	terms := [][]byte{to.Sum, at(sent.Noised[loss])}
+	if sent.Adjustments > 0 {
+		terms = append(terms, at(sent.Adjustments+loss))
+	}
+	to.Outcomes = append(to.Outcomes, wire.Hash(OutcomesOf(f, report)))
+	to.SpareNoise = append(to.SpareNoise, append([]byte(nil), at(len(sent.Statement.Bounds)-len(sent.Noised)-1)...))
+	to.Sum, err = tally.AddUp(terms...)
+	return err
+}
+
+// SpareSum returns what a sealed spare decrypts, once its coin has added the noise. It takes that tally's forms, for the final's cohort.
+func SpareSum(key *tally.Key, forms []*Form) (*tally.Sum, error) {
+	f := forms[0]
+	vouched := tally.Vouched{Noise: make([][]byte, len(forms)), NoiseBound: privacy.GaussianWidth(f.Tally.NoiseWidth).Bound()}
+	for _, of := range forms {
+		vouched.Hospitals = append(vouched.Hospitals, of.Enrolment.Key)
+		vouched.Bound += (of.Enrolment.Records + uint64(f.Spec.Noise.GetWithdrawals())) * RoundOf(f.Spec, f.Tally).Steps
+	}
+	for _, finalist := range f.Finalists {
+		carried := finalist.GetResult().GetCarried()
+		if len(carried.GetSpareNoise()) != len(forms) {
+			return nil, errors.New("a finalist carries no spare noise of some hospital")
+		}
+		vouched.Counts = append(vouched.Counts, carried.Sum...)
+		for place, noise := range carried.SpareNoise {
+			vouched.Noise[place] = append(vouched.Noise[place], noise...)
+		}
+	}
+	return key.VouchedSum(SumContext(f.Consortium, f.Tally), vouched)
+}

@@ -1,0 +1,41 @@
+package ledgertest
+
+import (
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// CentredSpec has a sealed final in an hour, with a centred round, for up to twenty teams.
+func (c *Consortium) CentredSpec(name string) *wire.ChallengeSpec {
+	spec := c.NoisySpec(name, 20, 0)
+	spec.ClosesMs, spec.FinalPatienceMs, spec.SealedFinal, spec.NoBoard, spec.CentredRound = c.At.TimeMs+3_600_000, spec.StallMs, true, true, true
+	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 2_000_000
+	spec.RankBy, spec.Targets[0].Loss, spec.Noise.Withdrawals = "brier", &wire.Loss{Rule: wire.Loss_RULE_BRIER, Steps: 10_000, Parts: 9}, 3
+	return spec
+}
+
+// BeginFinal launches a challenge, has so many teams enter a proved model and so many more one that is not, and closes it. It returns the finalists.
+func (c *Consortium) BeginFinal(spec *wire.ChallengeSpec, records []uint64, proved, unproved int) []uint64 {
+	var teams []string
+	for i := range proved + unproved {
+		teams = append(teams, fmt.Sprint("team-", i))
+	}
+	c.Launch(spec, records, teams...)
+	for i, team := range teams {
+		offer := &wire.OfferRef{Submission: c.Submission(team, spec.Name, "model", ledger.Day(c.At.TimeMs))}
+		if i < proved {
+			offer.Proof = &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000, MostRecords: 1 << 20, Version: 2}
+		}
+		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
+	}
+	c.BlockAt(spec.ClosesMs, 0)
+	return Must(c.View().Final(spec.Name)).Tallies
+}
+
+// Round returns a challenge's centred round, or nil.
+func (c *Consortium) Round(challenge string) *state.CentredRound {
+	return Must(c.View().CentredRound(challenge))
+}

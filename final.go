@@ -27,6 +27,8 @@ type Finalist struct {
 	// Tied is the best and the worst place that noise cannot tell from that one, even if a hospital widened its noise, and TiedIfFair if none did.
 	// Each is zero if there is no tie, and only a sealed final gives the second.
 	Tied, TiedIfFair [2]int
+	// Centred is the Brier score by which it is ranked, if it was in the last step of a centred round, and otherwise nil. The Score is then that of the first round.
+	Centred *float64
 	*Score
 }
 
@@ -39,7 +41,9 @@ func (t *Team) WaitFinal(ctx context.Context, challenge string, progress func(st
 	}
 	scores := map[uint64]*Score{}
 	b, err := t.client.WaitFinal(ctx, challenge, progress, func(r *client.Receipt) (err error) {
-		scores[r.Score.Tally], err = scoreOf(r.Proved, r.Data)
+		if r.Score != nil {
+			scores[r.Tally], err = scoreOf(r.Proved, r.Data)
+		}
 		return err
 	})
 	if err != nil {
@@ -48,7 +52,11 @@ func (t *Team) WaitFinal(ctx context.Context, challenge string, progress func(st
 	for _, group := range b.Groups {
 		for _, s := range group.Scores {
 			if checked := scores[s.Tally]; checked != nil { // a postponed finalist may have come since
-				ranking = append(ranking, Finalist{s.Rank, s.Tied, s.TiedIfFair, checked})
+				finalist := Finalist{Rank: s.Rank, Tied: s.Tied, TiedIfFair: s.TiedIfFair, Score: checked}
+				if s.Centred != nil {
+					finalist.Centred = &s.Centred.Brier
+				}
+				ranking = append(ranking, finalist)
 			}
 		}
 	}

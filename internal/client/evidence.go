@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"errors"
 	"time"
 
@@ -101,7 +100,7 @@ func (c *Client) verify(data, id []byte, roster uint32, short bool) (*Receipt, e
 	if err != nil {
 		return nil, err
 	}
-	if proved.Score.Submission != hex.EncodeToString(id) {
+	if !bytes.Equal(proved.ID, id) {
 		return nil, errAnotherReceipt
 	}
 	if proved.Roster < roster {

@@ -18,7 +18,8 @@ type Final struct {
 	*wire.Final
 	Challenge *wire.Challenge
 	Panel     *wire.Panel
-	Published int // how many finalists have their score
+	Published int                 // how many finalists have their score
+	Round     *state.CentredRound // nil if it has none
 }
 
 // Final returns a challenge's final.
@@ -34,6 +35,10 @@ func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 			return nil, err
 		}
 		f.Panel, err = v.Panel(form.PanelOfFinal(f.Challenge.Spec))
+		if err != nil {
+			return nil, err
+		}
+		f.Round, err = v.CentredRound(challenge)
 		if err != nil {
 			return nil, err
 		}

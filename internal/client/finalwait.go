@@ -13,12 +13,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // progressGap is the least time between two lines on how far the hospitals have come.
 const progressGap = 3 * time.Second
 
-// WaitFinal returns a final's board, once the receipt of every finalist is checked. It calls progress when there is news, and keep with each receipt,
+// WaitFinal returns a final's board, once the receipt of every finalist is checked, and of every step of any centred round. It calls progress when there is news, and keep with each receipt,
 // one call at a time. It does not wait for a finalist that the final was sealed without, and tells progress why that has no score.
 func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(string), keep func(*Receipt) error) (*board.Board, error) {
 	final, err := c.waitUntilSealed(ctx, challenge, progress)
@@ -33,8 +34,13 @@ func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(
 		checking.Go(func() error {
 			status, err := c.TallyStatus(inCheck, number)
 			var receipt *Receipt
-			if err == nil && status.sealed != nil {
+			if err == nil && status.sealed != nil && final.Round == nil {
 				receipt, err = c.Wait(inCheck, status.ID, nil)
+			} else if err == nil && status.sealed != nil { // only the receipt of a published finalist checks what that carries
+				_, err = c.WaitPublished(inCheck, status.ID, nil)
+				if err == nil {
+					receipt, err = c.Receipt(inCheck, status.ID)
+				}
 			}
 			if err != nil {
 				return err
@@ -55,7 +61,43 @@ func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(
 	if err := checking.Wait(); err != nil {
 		return nil, err
 	}
+	if final.Round != nil {
+		if err := c.waitCentred(ctx, challenge, progress, keep); err != nil {
+			return nil, err
+		}
+	}
 	return c.FinalBoard(ctx, challenge)
+}
+
+// waitCentred checks the receipt of each step of a centred round as that is published, until the round has ended.
+func (c *Client) waitCentred(ctx context.Context, challenge string, progress func(string), keep func(*Receipt) error) error {
+	for last, checked, waits := "", map[uint64]bool{}, 0; ; waits++ {
+		final, err := c.Final(ctx, challenge)
+		if err != nil || final.Round == nil || final.Sealed == nil {
+			return err
+		}
+		if words := score.DescribeRound(final.Round).Words; words != last && !final.Round.HasEnded() {
+			last, waits = words, 0
+			progress(words)
+		}
+		for _, step := range final.Round.Steps {
+			if step.Result == nil || checked[step.Number] {
+				continue
+			}
+			receipt, err := c.ReceiptWithInference(ctx, step.Id)
+			if err == nil {
+				err = keep(receipt)
+			}
+			if err != nil {
+				return err
+			}
+			checked[step.Number] = true
+		}
+		if final.Round.HasEnded() {
+			return nil
+		}
+		wait.For(ctx, min(time.Duration(waits+5)*50*time.Millisecond, 10*time.Second))
+	}
 }
 
 // waitUntilSealed returns a final once it has its cohort, or has no finalist left.

@@ -164,6 +164,9 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 		} else if c.spec.SealedFinal {
 			how = "sealed: " + how + ", and it takes submissions that the leaderboard has no score left for"
 		}
+		if c.spec.CentredRound {
+			whom += ", and a centred round then sharpens the order"
+		}
 		fmt.Fprintf(w, "final\t%s%s; see \"tallyboard final\"\n", how, whom)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 func (a *app) final() *cobra.Command {
@@ -54,6 +55,8 @@ type finalInfo struct {
 	Closes    time.Time    `json:"closes"`
 	// Progress says how far the hospitals have come, from the final's start to its seal.
 	Progress string `json:"progress,omitempty"`
+	// Centred is set from the close on, if the final has a centred round.
+	Centred *score.CentredRound `json:"centred_round,omitempty"`
 	// Shortlist is the most teams that the organiser may name, or 0 if all are in. Until it has, Finalists has all that have submitted.
 	Shortlist       uint32 `json:"shortlist,omitempty"`
 	AwaitsShortlist bool   `json:"awaits_shortlist,omitempty"`
@@ -102,7 +105,7 @@ func (a *app) finalWait() *cobra.Command {
 		Use:   "wait --challenge NAME",
 		Short: "Wait for a final's result, and check the receipt of every finalist",
 		Long: `Wait for the close and then for the final, however long that takes, and show how far it has come.
-Then check each finalist's receipt, and show the ranking. Proofs of inference rest on the members' word here, since only a team has its model.`,
+Then check the receipt of each finalist, and of each step of any centred round, and show the ranking. Proofs of inference rest on the members' word here, since only a team has its model.`,
 		Args: cobra.NoArgs,
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
@@ -115,7 +118,7 @@ Then check each finalist's receipt, and show the ranking. Proofs of inference re
 		}
 		b, err := c.WaitFinal(cmd.Context(), challenge, func(words string) { a.Confirm("%s", words) }, func(r *client.Receipt) (err error) {
 			if *folder != "" {
-				_, err = a.saveReceipt(c, r, filepath.Join(*folder, fmt.Sprintf("%s-%d.receipt", challenge, r.Score.Tally)))
+				_, err = a.saveReceipt(c, r, filepath.Join(*folder, fmt.Sprintf("%s-%d.receipt", challenge, r.Tally)))
 			}
 			return err
 		})
@@ -134,7 +137,7 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	}
 	info := &finalInfo{
 		Challenge: challenge, Phase: ledger.PhaseOf(final.Challenge), Published: final.Published, Closes: time.UnixMilli(final.Challenge.Spec.ClosesMs).UTC(),
-		Hospitals: []string{}, Cohort: []string{}, Finalists: []finalist{},
+		Hospitals: []string{}, Cohort: []string{}, Finalists: []finalist{}, Centred: score.DescribeRound(final.Round),
 		Shortlist: final.Challenge.Spec.FinalShortlist, AwaitsShortlist: ledger.AwaitsShortlist(final.Challenge, final.Final),
 	}
 	for _, seat := range final.Panel.Seats {
@@ -246,6 +249,9 @@ func (f *finalInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "final of\t%s\nstage\t%s\nhospitals\t%d: %s\nteams\t%d\n", f.Challenge, f.stage(), len(f.Hospitals), cli.Few(f.Hospitals), len(f.Finalists))
 	if f.Progress != "" {
 		fmt.Fprintf(w, "progress\t%s\n", f.Progress)
+	}
+	if f.Centred != nil {
+		fmt.Fprintf(w, "centred round\t%s\n", f.Centred.Words)
 	}
 	if f.NotShortlisted {
 		fmt.Fprintln(w, "you send\tnothing, since the team is not on the shortlist")

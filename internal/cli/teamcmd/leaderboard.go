@@ -89,6 +89,9 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	} else {
 		fmt.Fprintf(w, "Scores are %s.\n", b.Privacy)
 	}
+	if b.Centred != nil {
+		cli.Wrap(w, "", "This final has a centred round: "+b.Centred.Words+".")
+	}
 	if b.Provisional {
 		fmt.Fprintf(w, "This board does not decide the ranking. The blind final does: \"tallyboard leaderboard --final\".\n")
 	}
@@ -133,7 +136,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		for _, s := range group.Scores {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t", s.Place(), s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			if hasBounds {
-				fmt.Fprintf(w, "%s\t", figure(s.RankBound))
+				fmt.Fprintf(w, "%s\t", figure(s.RankedAs()))
 			}
 			if hasBounds || b.Base.Tolerance > 0 {
 				fmt.Fprintf(w, "%s\t", s.Tied)

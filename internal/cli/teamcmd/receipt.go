@@ -118,16 +118,15 @@ func (a *app) saveReceipt(c *cli.Connection, r *client.Receipt, named string) (*
 		suffix = "short.receipt"
 	}
 	path, err := a.Save(cli.Output{
-		Named: named, Usual: fmt.Sprintf("%s-%d.%s", r.Score.Challenge, r.Score.Tally, suffix), Perm: 0o644, Write: durable.Bytes(r.Data),
+		Named: named, Usual: fmt.Sprintf("%s-%d.%s", r.Challenge, r.Tally, suffix), Perm: 0o644, Write: durable.Bytes(r.Data),
 		IsSame: func(file io.Reader) bool {
 			earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
 			// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
-			return err == nil && earlier.Score.Submission == r.Score.Submission && earlier.Score.Published.Equal(r.Score.Published) &&
-				(earlier.WithoutInference || !r.WithoutInference)
+			return err == nil && bytes.Equal(earlier.ID, r.ID) && earlier.SealedMs == r.SealedMs && (earlier.WithoutInference || !r.WithoutInference)
 		},
 	})
 	if err != nil {
-		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Score.Tally)
+		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Tally)
 	}
 	return &savedReceipt{File: path, Proved: r.Proved}, nil
 }
@@ -187,7 +186,11 @@ func (a *app) verify() *cobra.Command {
 				if proved.Short {
 					fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
 				}
-				writeScore(w, proved.Score)
+				if proved.Step != nil {
+					writeStep(w, proved.Step)
+				} else {
+					writeScore(w, proved.Score)
+				}
 				writeAllCautions(w, proved.NotProved)
 			})
 		},
@@ -203,6 +206,16 @@ func (a *app) verify() *cobra.Command {
 	// 1.3 s without. See journal/2027-01-04-proved-scores.md, and journal/2027-01-04-earlier-figures.md for the figures.
 	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the one that was submitted, and with it the proofs of inference")
 	return cmd
+}
+
+func writeStep(w io.Writer, step *receipt.ProvedStep) {
+	fmt.Fprintf(w, "Number %d is a step of the centred round of %s. It takes the finalists' scores and the earlier steps from the ledger, and their own receipts prove those.\n", step.Tally, step.Challenge)
+	if step.Ranking != nil {
+		fmt.Fprintln(w, "\nTEAM\tRANKED AS\tDEVIATION\tSUBMISSION")
+	}
+	for _, p := range step.Ranking {
+		fmt.Fprintf(w, "%s\t%.5f\t%.5f\t%d\n", p.Team, p.Brier, p.Deviation, p.Tally)
+	}
 }
 
 func writeValid(w io.Writer, trust *identity.Trust, steps []receipt.Step) {

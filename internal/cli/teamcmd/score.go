@@ -28,7 +28,9 @@ func writeScore(w io.Writer, s *score.Score) {
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
 	fmt.Fprintf(w, "inference\t%s\n", s.Proof.Label())
 	fmt.Fprintf(w, "privacy\t%s\n", s.Privacy)
-	if s.RankBound != nil {
+	if s.MayBeCentred {
+		fmt.Fprintln(w, "ranked as\twhat \"tallyboard leaderboard --final\" shows, since a centred round can follow this score")
+	} else if s.RankBound != nil {
 		fmt.Fprintf(w, "ranked as\t%s, which allows for luck in the noise\n", figure(s.RankBound))
 	}
 	for _, t := range s.Scored() {

@@ -92,6 +92,9 @@ type File struct {
 	// records: on 7,105 patients they raise Kendall's tau from 0.37 to about 0.8. See journal/2027-01-10-terms-that-rank.md.
 	SealedFinal *bool `toml:"sealed_final" json:"sealed_final,omitempty"`
 	Leaderboard *bool `toml:"leaderboard" json:"leaderboard,omitempty"`
+	// CentredRound is off by default for the same reason. It leaves the order of a final on a small set well under half of the noise, and the finalists'
+	// other figures twice as much. Set it where noise limits the order. See journal/2027-01-10-the-centred-round.md.
+	CentredRound bool `toml:"centred_round,omitempty" json:"centred_round,omitempty"`
 	// FinalShortlist is the most teams that the organiser may name for the final. With 0, every team that has submitted is in it.
 	FinalShortlist uint32 `toml:"final_shortlist,omitzero" json:"final_shortlist,omitempty"`
 
@@ -336,7 +339,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		f.Patience = (time.Duration(spec.PatienceMs) * time.Millisecond).String()
 	}
 	if spec.SealedFinal {
-		f.SealedFinal, f.Leaderboard = new(true), new(!spec.NoBoard)
+		f.SealedFinal, f.Leaderboard, f.CentredRound = new(true), new(!spec.NoBoard), spec.CentredRound
 	}
 	f.putTargets(spec.Targets)
 	return f

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -21,6 +23,8 @@ const (
 	weakLead = 0.2
 	// Bins lower one model's AUROC or C-index by more than another's, with a deviation of about this much over their number.
 	blurOfBins = 0.008
+	// A centred round leaves the order about this part of the noise of its first round, for fields like those on the real tables.
+	leftByCentring = 0.2
 )
 
 // Order is how well a leaderboard or a final will rank the teams.
@@ -63,6 +67,9 @@ func (s *typicalScore) order(spec *wire.ChallengeSpec, spread float64, isSealed 
 		return o
 	}
 	o.Noise = new(merit.Deviation * merit.FairShare)
+	if isSealed && form.MayCentre(spec, ledger.MostFinalists(spec)) {
+		*o.Noise *= leftByCentring
+	}
 	o.LeftOut = s.allowed.Merit(m.Name).Figure == nil
 	if m.Name == "auroc" || m.Name == "c_index" {
 		binned := s.exact[slices.IndexFunc(s.exact, func(t metrics.Scored) bool { return m.Applies(t.Table) })]

@@ -58,7 +58,7 @@ func (f *File) HasFinal() bool {
 func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {
 	spec.OpensMs, spec.ClosesMs, spec.FinalShortlist = f.Opens.ms(), f.Closes.ms(), f.FinalShortlist
 	spec.NoBoard = !*cmp.Or(f.Leaderboard, new(true))
-	spec.SealedFinal = *cmp.Or(f.SealedFinal, &spec.NoBoard)
+	spec.SealedFinal, spec.CentredRound = *cmp.Or(f.SealedFinal, &spec.NoBoard), f.CentredRound
 	switch {
 	case spec.NoBoard && !spec.SealedFinal:
 		return errors.New("with leaderboard = false, only a sealed final can score the models; leave out sealed_final = false")

@@ -157,7 +157,7 @@ func oldestHeld(v *ledger.View, collecting []uint64) (*ledger.Status, error) {
 		if err != nil {
 			return nil, err
 		}
-		if t.Job != nil {
+		if t.Submission == nil {
 			continue
 		}
 		if status, err := v.Status(t); err != nil || status.Held != "" {

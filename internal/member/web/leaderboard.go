@@ -19,6 +19,7 @@ import (
 // leaderboard is one page of one group's scores. Two groups never share a table.
 type leaderboard struct {
 	*summary
+	Centred   *score.CentredRound
 	Progress  string // of a final that has begun, until its seal
 	Base      board.Base
 	Cohort    *cohort
@@ -102,7 +103,7 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &leaderboard{summary: c, Base: b.Base, Columns: c.headline()[1:], NotProved: b.NotProved, request: v.Request}
+	l := &leaderboard{summary: c, Base: b.Base, Columns: c.headline()[1:], NotProved: b.NotProved, Centred: b.Centred, request: v.Request}
 	l.All, l.Search = l.Param("show") == "all", strings.TrimSpace(l.Param("q"))
 	c.Tab = "leaderboard"
 	if c.Final {

@@ -2,6 +2,7 @@ package web
 
 import (
 	"encoding/hex"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -46,10 +47,14 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 	if err != nil {
 		return nil, err
 	}
+	round, err := v.CentredRound(c.Name)
+	if err != nil {
+		return nil, err
+	}
 	ranked := board.New(c.ChallengeSpec, nil, c.Final)
 	if held, found := s.boards.Load(name); found {
 		known := held.(*standings)
-		if uint64(len(known.Scores)) == c.Scores && known.Provisional == provisional && known.Base.Equal(base) {
+		if uint64(len(known.Scores)) == c.Scores && known.Provisional == provisional && known.Base.Equal(base) && (!c.Final || reflect.DeepEqual(known.Centred, score.DescribeRound(round))) {
 			return known, nil
 		}
 		ranked = known.Board
@@ -61,11 +66,14 @@ func (s *Site) standingsOf(v *ledger.View, c *summary) (*standings, error) {
 		return nil, errBusy
 	}
 	scores, err := appendScores(slices.Clip(ranked.Scores), v, c)
+	if err == nil {
+		ranked, err = ranked.On(base).With(c.ChallengeSpec, scores[len(ranked.Scores):]).After(round)
+	}
 	if err != nil {
 		claim.Release()
 		return nil, err
 	}
-	b := &standings{Board: ranked.On(base).With(c.ChallengeSpec, scores[len(ranked.Scores):]), claim: claim}
+	b := &standings{Board: ranked, claim: claim}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)

@@ -33,6 +33,9 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	if t.Job != nil {
 		return nil, notFound("That number belongs to a round of a training job, and not to a submission.")
 	}
+	if t.Step != nil {
+		return nil, notFound("That number belongs to a step of a centred round, and not to a submission. The page of its final has its receipt.")
+	}
 	s := &submission{Saved: time.UnixMilli(t.Saved.TimeMs)}
 	s.Status, err = v.Status(t)
 	if err != nil || s.Stage != ledger.Published {

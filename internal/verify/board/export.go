@@ -192,7 +192,7 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 	for _, g := range s.Subgroups {
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 	}
-	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), optional(s.RankBound))
+	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), optional(s.RankedAs()))
 	cells = append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
 	cells = append(cells, unlessZero(s.Tied[0]), unlessZero(s.Tied[1]), unlessZero(s.TeamTied[0]), unlessZero(s.TeamTied[1]))
 	cells = append(cells, figureCells(&s.Metrics, "calibration_slope")...)

@@ -23,13 +23,20 @@ type inferences struct {
 	flaws []error
 }
 
-// prepareInferences makes the integer model, if proofs are due and the verifier has the model's file.
+// prepareInferences makes the integer model, if proofs are due and the verifier has the model's file. A step's needs no file.
 func (c *check) prepareInferences() {
-	if in := &c.inferences; c.Tally.Proof != nil && c.model != nil {
+	if in := &c.inferences; c.Tally.Step != nil {
+		in.flaws, in.checked = make([]error, len(c.Forms)), true
+	} else if c.Tally.Proof != nil && c.model != nil {
 		in.flaws = make([]error, len(c.Forms))
 		in.model, in.err = proving.ModelOf(c.spec, c.Tally, c.model)
 		in.checked = in.model != nil
 	}
+}
+
+// lacksInference reports whether the receipt leaves out proofs of inference that could have been checked.
+func (c *check) lacksInference() bool {
+	return (c.model != nil || (c.Tally.Step != nil && !c.short)) && c.withoutInference.Load()
 }
 
 // checkProofs checks the row proofs of some reports, from a place in the cohort on. If it has the model
@@ -53,7 +60,7 @@ func (c *check) checkProofs(from int, sent []proving.Sent) (reports []*tally.Rep
 // completeForInference gives each report the model and its hospital's feature commitments, and says whether it could.
 func (c *check) completeForInference(from int, sent []proving.Sent) bool {
 	in := &c.inferences
-	if in.model == nil || c.withoutInference.Load() {
+	if !in.checked || c.withoutInference.Load() {
 		return false
 	}
 	for i := range sent {
@@ -63,6 +70,13 @@ func (c *check) completeForInference(from int, sent []proving.Sent) bool {
 			return false
 		}
 		sent[i].Model, sent[i].Features = in.model, features
+		if c.Tally.Step != nil {
+			sent[i].Model, err = proving.StepModel(sent[i].Form)
+		}
+		if err != nil {
+			in.flaws[from] = c.blame("report", from+i, err)
+			return false
+		}
 	}
 	return true
 }
@@ -82,7 +96,7 @@ func (c *check) inference() (string, error) {
 	switch err := cmp.Or(c.inferences.err, cmp.Or(c.inferences.flaws...)); {
 	case err != nil:
 		return "", err
-	case c.model != nil && c.withoutInference.Load():
+	case c.lacksInference():
 		return "", ErrWithoutInference
 	case (c.Tally.Proof == nil) != (c.Tally.Sampling == nil):
 		return "", errors.New("the tally says in one place that inference is proved, and in another that it is not")
@@ -90,6 +104,10 @@ func (c *check) inference() (string, error) {
 		return "", errors.New("the tally's strides are not ones that the ledger's rule can give, so the score's bound would not hold")
 	case !proto.Equal(c.Tally.Seal.Sampling, form.SamplingOfCohort(c.spec, c.panel, c.Tally, c.Tally.Seal.Cohort)):
 		return "", errors.New("the seal does not state the longest strides in its cohort, so the score's bound would not hold")
+	case form.IsSpare(c.Tally):
+		return "", nil
+	case c.Tally.Step != nil && !c.short:
+		return fmt.Sprintf("each of the %d hospitals proved every patient's class of length, and any weight, from the bins to which it had committed in the finalists' own reports", len(c.Forms)), nil
 	case c.Tally.Proof == nil && c.spec.Inference == wire.Inference_INFERENCE_REQUIRED:
 		return "", errors.New("the challenge requires proofs of inference, and this score has none")
 	case c.Tally.Proof == nil:

@@ -24,6 +24,9 @@ func (c *check) noise() (string, error) {
 	if seal.Spent > form.OwnBudget(c.spec.Noise) || seal.Cost > form.MostForOneScore(terms.Noise) {
 		return "", errors.New("the score has too little noise for the privacy budget")
 	}
+	if t.Step != nil {
+		return fmt.Sprintf("each hospital added bounded noise, in a direction set by a coin that %d members tossed after the seal: %s", c.key.Threshold(), score.BudgetOf(terms, seal.Spent)), nil
+	}
 	row, err := state.RowOf(t)
 	if err != nil {
 		return "", err

@@ -36,7 +36,11 @@ func (v *Verifier) VerifyRound(data []byte, roster uint32, job *state.Training, 
 		}
 		return "", form.CheckSpec(c.spec)
 	}
-	if _, err := c.take(c.steps(step{"place", place})); err != nil {
+	passed, err := c.take(nil, step{"ledger", c.ledger})
+	if err == nil {
+		_, err = c.take(passed, c.steps(step{"place", place})...)
+	}
+	if err != nil {
 		return nil, err
 	}
 	checked := &Round{Tally: c.Tally, Records: state.CohortRecords(c.panel, c.Tally)}

@@ -48,6 +48,8 @@ type Score struct {
 	// Entered is set for a score in a final: the tally of the submission that its team sent there.
 	Entered uint64 `json:"entered,omitempty"`
 	Final   bool   `json:"final"`
+	// MayBeCentred means that its terms have a centred round. If the final gets that, this is only the first round, and the board says what ranks it.
+	MayBeCentred bool `json:"may_be_centred,omitempty"`
 	// Rescores is set for a submission's second score: the tally of its first, which left hospitals out.
 	Rescores uint64 `json:"rescores,omitempty"`
 
@@ -138,6 +140,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Classes:    target.OnlyClasses(spec.Targets),
 		Privacy:    PrivacyOf(spec, row),
 
+		MayBeCentred:   row.Entered != 0 && spec.CentredRound,
 		FiguresVersion: max(row.Figures, 1),
 	}
 	for _, seat := range row.Cohort {

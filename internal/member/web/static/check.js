@@ -127,7 +127,12 @@ function say(form, state, headline, detail) {
 function describe(form, proved) {
   const place = form.querySelector(".proved");
   if (!place) return;
-  const { score } = proved;
+  const { score, step } = proved;
+  if (step) {
+    add(place, "h2", "What it proves");
+    const ranking = (step.ranking ?? []).map((finalist) => [finalist.team, `ranked as ${finalist.brier.toFixed(5)}`]);
+    return addFacts(place, [["Challenge", step.challenge], ["Step of its centred round", step.tally], ...ranking]);
+  }
   const subject = score ?? proved;
   const facts = [
     ["Challenge", subject.challenge],

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+)
+
+// A centredFinal has eight entries on six hospitals, and has yet to close.
+type centredFinal struct {
+	*cluster
+	closes time.Time
+	models map[string]*model // by team
+}
+
+func startCentredFinal(t *testing.T, patience string) *centredFinal {
+	const finalists = 8
+	closes, k := time.Now().Add(time.Hour), newTask("sepsis", 6).withDefaults()
+	seal(k.file, finalists, closes)
+	k.file.CentredRound, k.file.Noise.Withdrawals = true, 2
+	k.file.Silence, k.file.Stall, k.file.FinalPatience = "2s", "4s", patience
+	c := &centredFinal{startRogues(t, setup{tasks: []*task{k}}), closes, map[string]*model{}}
+	teams := slices.Clone(c.Teams)
+	for len(teams) < finalists {
+		teams = append(teams, c.inviteTeam(len(teams)))
+	}
+	for i, team := range teams {
+		c.models[team.Name] = k.linear(i)
+		lt.Must(c.Client.SubmitWithBins(c.ctx, team.Key, "sepsis", k.linear(i).file, c.fixedBins("sepsis"), ""))
+	}
+	return c
+}
+
+// exactBrier is that of a finalist's bins, on all the patients.
+func (c *centredFinal) exactBrier(r board.Ranked) (brier float64) {
+	for truth, row := range c.models[r.Team].count([]int{0, 1, 2, 3, 4, 5}, r.Bins.Len(), standardBin(r.Bins.Len())) {
+		for bin, count := range row {
+			brier += float64(count) * math.Pow(float64(r.Bins.Risks[bin])-float64(truth), 2) / float64(r.Records)
+		}
+	}
+	return brier
+}
+
+// ranking checks every receipt. Each figure must be as near to the truth as it says, apart from their common level.
+func (c *centredFinal) ranking(with string, steps int) (rows []string, deviation float64) {
+	c.t.Helper()
+	checked := 0
+	b, err := c.newClient().WaitFinal(c.ctx, "sepsis", func(words string) { c.t.Log(words) }, func(*client.Receipt) error { checked++; return nil })
+	ok(c.t, err)
+	if b.Centred.RankedWith != with || checked != len(c.models)+steps || len(b.Groups) != 1 || b.Privacy.ShareSpent < 0.94 || b.Privacy.ShareSpent > 1 {
+		c.t.Fatalf("the round is %+v, with %d receipts and %s", b.Centred, checked, b.Privacy)
+	}
+	var errs []float64
+	for i, r := range b.Groups[0].Scores {
+		if r.Centred == nil || r.Rank != i+1 {
+			c.t.Fatalf("%s has the rank %d, by %+v", r.Team, r.Rank, r.Centred)
+		}
+		errs, deviation = append(errs, r.Centred.Brier-c.exactBrier(r)), r.Centred.Deviation
+		rows = append(rows, fmt.Sprint(r.Team, r.Centred.Brier, r.Tied, r.TiedIfFair))
+	}
+	// Lost weight can shrink the differences, which span about 0.1, by a twentieth or so.
+	if spread := slices.Max(errs) - slices.Min(errs); spread > 10*deviation+0.01 {
+		c.t.Errorf("the figures are off by %v, with a deviation of %v", errs, deviation)
+	}
+	c.t.Log(with, deviation, errs)
+	return rows, deviation
+}
+
+func (c *centredFinal) awaitStep(kind wire.Step_Kind) {
+	c.awaitFinal(func(f *client.Final) bool {
+		return f.Round != nil && slices.ContainsFunc(f.Round.Steps, func(t *wire.Tally) bool { return t.Step.Kind == kind })
+	})
+}
+
+func TestACentredRound(t *testing.T) {
+	c := startCentredFinal(t, "10m")
+	c.expect("a centred round then sharpens the order", "challenge", "show", "sepsis")
+	c.skipToward(c.closes)
+	c.ranking("sums", 2)
+	c.expect("8 finalists were kept for the centred round", "final", "wait", "--challenge", "sepsis", "--receipts", "all")
+	c.expect("8 finalists were kept for the centred round", "final", "show", "--challenge", "sepsis")
+	c.expect("those are the proved ones", "verify", filepath.Join("all", "sepsis-17.receipt"))
+	c.expect("TEAM RANKED AS DEVIATION", "verify", filepath.Join("all", "sepsis-18.receipt"))
+	c.expect("since a centred round can follow this score", "status", "9")
+	c.expect("is a step of the centred round", "status", "18")
+	c.audit()
+}
+
+// At each stage all nodes are killed, and one loses its disk.
+func TestKillsChangeNoRankInACentredRoundAndGiveNoSecondDraw(t *testing.T) {
+	c := startCentredFinal(t, "10m")
+	killAll := func(wiped *local.Node) {
+		each(c.nodes(), (*local.Node).Kill)
+		ok(t, os.RemoveAll(wiped.Data()))
+		c.restart(c.nodes()...)
+	}
+	c.skipToward(c.closes)
+	c.awaitFinal(func(f *client.Final) bool { return f.Sealed != nil })
+	killAll(c.Members[0])
+	c.awaitStep(wire.Step_KIND_LENGTHS)
+	killAll(c.Hospitals[0])
+	c.awaitStep(wire.Step_KIND_SUMS)
+	killAll(c.Hospitals[1])
+	first, _ := c.ranking("sums", 2)
+	killAll(c.Members[1])
+	if again, _ := c.ranking("sums", 2); !slices.Equal(first, again) {
+		t.Errorf("the ranking was %q, and is now %q", first, again)
+	}
+	c.audit()
+}
+
+func TestTheSpareRanksAllIfAHospitalStopsAfterTheFirstRound(t *testing.T) {
+	c := startCentredFinal(t, "20s")
+	c.skipToward(c.closes)
+	c.awaitFinal(func(f *client.Final) bool { return f.Sealed != nil })
+	c.Hospitals[5].Kill()
+	round := func() []*wire.Tally { return lt.Must(c.Client.Final(c.ctx, "sepsis")).Round.Steps }
+	c.awaitStep(wire.Step_KIND_SPARE)
+	first, _ := c.ranking("spare", len(round())-1)
+	c.restart(c.Hospitals[5])
+	if again, _ := c.ranking("spare", len(round())-1); !slices.Equal(first, again) {
+		t.Errorf("the ranking was %q, and is now %q", first, again)
+	}
+	steps := round()
+	if dropped := steps[len(steps)-2]; dropped.Seal != nil || dropped.Dropped == nil || !form.IsSpare(steps[len(steps)-1]) {
+		t.Errorf("the steps are %v", steps)
+	}
+	c.audit()
+}

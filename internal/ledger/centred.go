@@ -21,7 +21,7 @@ func (v *View) willCentre(spec *wire.ChallengeSpec, entered []*wire.Tally) bool 
 	}
 	panel, proved := form.PanelOfFinal(spec), 0
 	for _, t := range entered {
-		if t.Proof != nil && !v.isBarred(t) {
+		if form.CanBeCentred(spec, t) && !v.isBarred(t) {
 			proved++
 		}
 	}

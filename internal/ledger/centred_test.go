@@ -52,7 +52,7 @@ func publishLengths(c *lt.Consortium, t *wire.Tally, records map[int]uint64) {
 // afterFirstRound has seven hospitals of 1,000 records, and six finalists with equal losses.
 func afterFirstRound() (*lt.Consortium, []uint64) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 6, 0)
+	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 6, 0, 0)
 	countReports(c, firstSeats(7), finalists...)
 	for _, number := range finalists {
 		publishAs(c, number, nil)
@@ -84,10 +84,10 @@ func wantSpent(t *testing.T, c *lt.Consortium, percent uint64) {
 
 func TestACentredRoundKeepsAllButTheFarWorseAndSpendsTheWholeBudget(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 7, 1)
+	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 7, 1, 1)
 	countReports(c, firstSeats(7), finalists...)
-	// The median is 7,300,000 and the lower quartile 7,150,000, so the limit is 8,200,000. The one that is not proved has no say.
-	for i, loss := range []uint64{7_000_000, 8_200_001, 7_100_000, 8_200_000, 7_200_000, 7_300_000, 7_400_000, 0} {
+	// The median is 7,300,000 and the lower quartile 7,150,000, so the limit is 8,200,000. The last two, with no proof and no bins, have no say.
+	for i, loss := range []uint64{7_000_000, 8_200_001, 7_100_000, 8_200_000, 7_200_000, 7_300_000, 7_400_000, 0, 0} {
 		wantSteps(t, c)
 		publishAs(c, finalists[i], map[int]uint64{lossPlace: loss})
 	}
@@ -115,7 +115,7 @@ func TestACentredRoundKeepsAllButTheFarWorseAndSpendsTheWholeBudget(t *testing.T
 	}
 	publishAs(c, sums.Number, nil)
 	wantSteps(t, c, lengthsStep, sumsStep)
-	if agenda := lt.Must(c.View().Agenda()); !c.Round("sepsis").HasEnded() || len(agenda.Collecting)+len(agenda.Decrypting)+len(agenda.Owing) > 0 || lt.Must(c.View().Board("sepsis/final")).Rows != 8 {
+	if agenda := lt.Must(c.View().Agenda()); !c.Round("sepsis").HasEnded() || len(agenda.Collecting)+len(agenda.Decrypting)+len(agenda.Owing) > 0 || lt.Must(c.View().Board("sepsis/final")).Rows != 9 {
 		t.Errorf("the round has not ended, or its board has other rows than the finalists'; the agenda is %v", agenda)
 	}
 	wantSpent(t, c, 100)
@@ -164,7 +164,7 @@ func TestTheSpareTakesThePlaceOfAStepThatAHospitalDoesNotFinish(t *testing.T) {
 
 func TestACentredRoundHasTheCohortOfItsFirstRound(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 5, 0)
+	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 5, 0, 0)
 	countReports(c, firstSeats(5), finalists...)
 	runFor(c, 70_000)
 	countReports(c, firstSeats(5), finalists...) // with wider noise
@@ -183,10 +183,10 @@ func TestACentredRoundHasTheCohortOfItsFirstRound(t *testing.T) {
 }
 
 func TestAFinalWithFewProvedFinalistsGivesThemTheWholeBudget(t *testing.T) {
-	for _, field := range [][2]int{{1, 0}, {4, 0}, {4, 3}, {5, 5}} {
+	for _, field := range [][3]int{{1, 0, 0}, {4, 0, 0}, {4, 3, 0}, {4, 0, 1}, {5, 3, 2}} {
 		c := lt.New(4)
 		spec := c.CentredSpec("sepsis")
-		finalists := c.BeginFinal(spec, equalSets(5, 1000), field[0], field[1])
+		finalists := c.BeginFinal(spec, equalSets(5, 1000), field[0], field[1], field[2])
 		countReports(c, firstSeats(5), finalists...)
 		for _, number := range finalists {
 			publishAs(c, number, nil)
@@ -201,7 +201,7 @@ func TestAFinalWithFewProvedFinalistsGivesThemTheWholeBudget(t *testing.T) {
 
 func TestIfTooFewFinalistsAreLeftToCentreTheSpareRanksThem(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0)
+	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0, 0)
 	c.Pass(lt.SetAsideMotion(c.Tally(finalists[4]).Id, wire.Grounds_GROUNDS_OVERRUN))
 	countReports(c, firstSeats(5), finalists[:4]...)
 	for _, number := range finalists[:4] {
@@ -213,7 +213,7 @@ func TestIfTooFewFinalistsAreLeftToCentreTheSpareRanksThem(t *testing.T) {
 
 func TestAPostponedFinalistNeitherHoldsNorJoinsACentredRound(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 6, 0)
+	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 6, 0, 0)
 	countReports(c, firstSeats(5), finalists[:5]...)
 	runFor(c, 70_000, "h0", "h1", "h2", "h3", "h4") // each runs out of time on the last
 	for _, number := range finalists[:5] {
@@ -235,7 +235,7 @@ func TestAPostponedFinalistNeitherHoldsNorJoinsACentredRound(t *testing.T) {
 
 func TestNobodyCanSetAStepAsideOrChangeWhatAFinalistCarries(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0)
+	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0, 0)
 	countReports(c, firstSeats(5), finalists...)
 	vouch := func(member uint32, carried *wire.Carried) {
 		d := decryptionOf(c, finalists[0], nil)
@@ -275,7 +275,7 @@ func TestAfterARecoveryThatMayHaveLostBlocksNeitherSumsNorSpareAreSealed(t *test
 	for reached := range 6 {
 		for _, mayHaveLost := range []bool{false, true} {
 			c := lt.New(4)
-			finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0)
+			finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0, 0)
 			countReports(c, firstSeats(5), finalists...)
 			goOn := func() {
 				agenda := lt.Must(c.View().Agenda())
@@ -309,7 +309,7 @@ func TestTheAuditAgreesWithTheRulesOnDrawnCentredRounds(t *testing.T) {
 		random, c := rand.New(rand.NewPCG(seed, 3400)), lt.New(4)
 		spec, hospitals := c.CentredSpec("sepsis"), 5+random.IntN(4)
 		spec.Noise.Budget, spec.Targets[0].Loss.Parts = 1e8+random.Uint64N(2e9), 1+random.Uint32N(19)
-		finalists, spread := c.BeginFinal(spec, equalSets(hospitals, 1000), 5+random.IntN(10), random.IntN(3)), uint64(1e4)<<random.IntN(8)
+		finalists, spread := c.BeginFinal(spec, equalSets(hospitals, 1000), 5+random.IntN(10), random.IntN(3), random.IntN(2)), uint64(1e4)<<random.IntN(8)
 		countReports(c, firstSeats(uint32(hospitals)), finalists...)
 		for _, number := range finalists {
 			publishAs(c, number, map[int]uint64{lossPlace: random.Uint64N(spread) << (random.IntN(5) / 4 * 4)})

@@ -82,9 +82,12 @@ func (r *Record) flawOfStep(t, previous *wire.Tally, finalists []*wire.Tally) st
 	return ""
 }
 
-// keptOf returns the proved finalists whose summed loss is at most m + max(4s, 6(m − q)), for the median m, the lower quartile q and the noise's deviation s.
+// keptOf returns the proved finalists with bins whose summed loss is at most m + max(4s, 6(m − q)), for the median m, the lower quartile q and the noise's deviation s.
 func keptOf(spec *wire.ChallengeSpec, finalists []*wire.Tally, hospitals int64) (kept []uint64) {
-	proved := slices.DeleteFunc(slices.Clone(finalists), func(t *wire.Tally) bool { return t.Proof == nil })
+	proved := slices.DeleteFunc(slices.Clone(finalists), func(t *wire.Tally) bool {
+		bins := submissionOf(t).Bins
+		return t.Proof == nil || len(cmp.Or(bins.GetFinal(), bins).GetRisks()) == 0
+	})
 	if len(proved) == 0 {
 		return nil
 	}

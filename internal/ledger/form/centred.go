@@ -32,8 +32,15 @@ func checkCentred(spec *wire.ChallengeSpec) error {
 // IsInFinal reports whether a tally is a finalist's, or a step of a centred round.
 func IsInFinal(t *wire.Tally) bool { return t.Entered != 0 || t.Step != nil }
 
-// WillCentre reports whether a final gets its centred round, if so many of its finalists are proved and its hospitals have these records.
-// One that is not proved is ranked by the first round alone, so those must be the fewer. Otherwise the finalists take the whole budget.
+// CanBeCentred reports whether a finalist, or the submission that is sent as one, is proved and has a Brier score. With waived bins it has none.
+func CanBeCentred(spec *wire.ChallengeSpec, t *wire.Tally) bool {
+	submission, _ := SubmissionOf(t) // one that does not parse has no bins
+	layout, err := LayoutIn(spec, submission.GetBins(), true)
+	return t.Proof != nil && err == nil && !layout.Binning[0].Unfitted
+}
+
+// WillCentre reports whether a final gets its centred round, if so many of its finalists can be centred and its hospitals have these records.
+// Any other is ranked by the first round alone, so those must be the fewer. Otherwise the finalists take the whole budget.
 func WillCentre(spec *wire.ChallengeSpec, finalists, proved int, records []uint64) bool {
 	return MayCentre(spec, proved) && 2*proved > finalists &&
 		len(records) > 0 && finalists*len(records) <= mostCarried && StepFits(spec, proved, records)

@@ -148,6 +148,9 @@ func (c *Consortium) Sum(number uint64) *tally.Sum {
 // SumOfReports is Sum before any noise has been added.
 func (c *Consortium) SumOfReports(number uint64) *tally.Sum {
 	t := c.Tally(number)
+	if form.IsSpare(t) {
+		return Must(c.View().SpareSum(Must(c.View().Terms(t)).Key, t))
+	}
 	return Must(Must(c.View().Terms(t)).Key.Sum(form.SumContext(c.Trust.ID, t), c.CheckedReports(number)))
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -17,16 +18,21 @@ func (c *Consortium) CentredSpec(name string) *wire.ChallengeSpec {
 	return spec
 }
 
-// BeginFinal launches a challenge, has so many teams enter a proved model and so many more one that is not, and closes it. It returns the finalists.
-func (c *Consortium) BeginFinal(spec *wire.ChallengeSpec, records []uint64, proved, unproved int) []uint64 {
+// BeginFinal launches a challenge and closes it, with so many entries that are proved, then that are not, and then that are proved and have no bins.
+// It returns the finalists.
+func (c *Consortium) BeginFinal(spec *wire.ChallengeSpec, records []uint64, proved, unproved, waived int) []uint64 {
 	var teams []string
-	for i := range proved + unproved {
+	for i := range proved + unproved + waived {
 		teams = append(teams, fmt.Sprint("team-", i))
 	}
 	c.Launch(spec, records, teams...)
 	for i, team := range teams {
-		offer := &wire.OfferRef{Submission: c.Submission(team, spec.Name, "model", ledger.Day(c.At.TimeMs))}
-		if i < proved {
+		bins := &wire.Bins{Edges: []float32{0.5}, Risks: []float32{0.2, 0.8}}
+		if i >= len(teams)-waived {
+			bins = binning.Waived()
+		}
+		offer := &wire.OfferRef{Submission: c.SubmissionWith(bins, team, spec.Name, "model", ledger.Day(c.At.TimeMs))}
+		if i < proved || i >= proved+unproved {
 			offer.Proof = &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 5000, MostRecords: 1 << 20, Version: 2}
 		}
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)

@@ -61,7 +61,7 @@ func (v *View) StepAfter(r *CentredRound, done int, height uint64) (_ *wire.Tall
 		return nil, errNoStepDue
 	}
 	records := CohortRecords(panel, published[0])
-	proved := slices.DeleteFunc(slices.Clone(published), func(t *wire.Tally) bool { return t.Proof == nil })
+	proved := slices.DeleteFunc(slices.Clone(published), func(t *wire.Tally) bool { return !form.CanBeCentred(r.Spec, t) })
 	finalists, percent := published, uint64(0)
 	var previous *wire.Tally
 	if done > 0 {

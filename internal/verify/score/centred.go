@@ -79,14 +79,17 @@ func Pool(r *state.CentredRound, scores []*Score) ([]Pooled, error) {
 		byTally[s.Tally] = s
 	}
 	own := lists.Map(last.Step.GetFinalists(), func(number uint64) *Score { return byTally[number] })
-	if len(own) == 0 || len(own) != len(last.Result.Counts) || slices.ContainsFunc(own, func(s *Score) bool { return s == nil || s.merit.Figure == nil }) {
+	if len(own) != len(last.Result.Counts) || slices.Contains(own, nil) {
 		return nil, errors.New("the centred round has a finalist with no score")
 	}
+	// One with no figure, as for lack of bins, stays without.
+	places := slices.DeleteFunc(lists.UpTo[int](len(own)), func(i int) bool { return own[i].merit.Figure == nil })
+	own = lists.Pick(own, places)
 	mean := func(figures []float64) float64 { return lists.Sum(figures) / float64(len(figures)) }
 	round := form.RoundOf(r.Spec, last)
 	perRecord := 1 / float64(round.Steps*max(last.Step.Weight, 1))
 	firsts := lists.Map(own, func(s *Score) float64 { return *s.merit.Figure })
-	seconds := lists.Map(last.Result.Counts, func(count uint64) float64 { return float64(float64(count) * perRecord) }) // whose offsets are all the same
+	seconds := lists.Map(lists.Pick(last.Result.Counts, places), func(count uint64) float64 { return float64(float64(count) * perRecord) }) // whose offsets are all the same
 	first := mean(lists.Map(own, func(s *Score) float64 { return s.merit.Deviation * s.merit.FairShare }))
 	second := form.WidthOf(r.Spec, last).Sigma(len(r.Cohort)) * perRecord
 	part, deviation := math.Pow(second/math.Hypot(first, second), 2), first*second/math.Hypot(first, second) // the first round's, and the mean's

@@ -10,25 +10,28 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// Ed25519Key is a public key made ready for many signatures, on the curve under ristretto255. It takes 60 KB, and is safe for concurrent use.
+// Ed25519Key is a public key made ready for many signatures, on the curve under ristretto255. It takes 15 KB, and is safe for concurrent use.
 //
 // Members must agree on every verdict, whichever of them has made a key ready. So this is the standard library's own equation,
-// R = [S]B − [k]A with no cofactor, compared as bytes. Only the two products are found another way: from tables, with no doubling.
+// R = [S]B − [k]A with no cofactor, compared as bytes. Only the two products are found another way: from tables, with few doublings.
 type Ed25519Key struct {
 	encoded [ed25519.PublicKeySize]byte
 	negated *multiples
 }
 
-// NewEd25519Key costs about as much as eight signatures. It refuses a key under which the standard library accepts nothing.
+// A key's table has a row for every keyRounds windows of keyWidth bits. So its product takes so many rounds, with doublings between them.
+const keyWidth, keyRounds = 4, 4
+
+// NewEd25519Key costs about as much as two signatures. It refuses a key under which the standard library accepts nothing.
 func NewEd25519Key(encoded [ed25519.PublicKeySize]byte) (*Ed25519Key, error) {
 	a, err := new(edwards25519.Point).SetBytes(encoded[:])
 	if err != nil {
 		return nil, err
 	}
-	return &Ed25519Key{encoded, newMultiples(fromLibrary(a.Negate(a)), 4)}, nil
+	return &Ed25519Key{encoded, newMultiples(fromLibrary(a.Negate(a)), keyWidth, keyRounds)}, nil
 }
 
-var generatorMultiples = sync.OnceValue(func() *multiples { return newMultiples(generator, 7) })
+var generatorMultiples = sync.OnceValue(func() *multiples { return newMultiples(generator, 7, 1) })
 
 // Verify gives the verdict of [ed25519.Verify].
 func (key *Ed25519Key) Verify(message, signature []byte) bool {
@@ -43,41 +46,48 @@ func (key *Ed25519Key) Verify(message, signature []byte) bool {
 	_, _ = k.SetUniformBytes(hash[:]) // it refuses only another length
 	picked := sparePicks.Get().(*[2 * scalarDigits]affine)
 	defer sparePicks.Put(picked)
-	r := sumOf(key.negated.pick(generatorMultiples().pick(picked[:0], &s), &k))
+	r := sumOf(generatorMultiples().pick(key.negated.pick(picked[:0], &k), &s))
 	return bytes.Equal(r.library().Bytes(), signature[:32])
 }
 
-// multiples has d·2^(width·w)·P for each window w of a scalar, and each positive digit d.
+// multiples has d·2^(width·w)·P for each positive digit d, and each window w of a scalar that is a multiple of rounds.
 type multiples struct {
-	width   int
-	entries []affine
+	width, rounds int
+	entries       []affine
 }
 
-func newMultiples(p extended, width int) *multiples {
-	points := make([]Point, windowGroups(width, 1)<<(width-1))
+func newMultiples(p extended, width, rounds int) *multiples {
+	points := make([]Point, windowGroups(width, rounds)<<(width-1))
 	for row := range slices.Chunk(points, 1<<(width-1)) {
 		row[0].put(p)
 		for d := 1; d < len(row); d++ {
 			row[d].Add(&row[d-1], &row[0])
 		}
 		p = row[len(row)-1].e
-		p.double()
+		for range 1 + width*(rounds-1) {
+			p.double()
+		}
 	}
-	return &multiples{width, toAffine(pointers(points))}
+	return &multiples{width, rounds, toAffine(pointers(points))}
 }
 
 var sparePicks = sync.Pool{New: func() any { return new([2 * scalarDigits]affine) }}
 
-// pick appends entries whose sum is s·P. The digits give s as an integer, so that holds for a point outside the prime-order subgroup too.
+// pick appends an entry for each window, round by round. The digits give s as an integer, so [sumOf] gives s·P for a point outside the prime-order subgroup too.
 // Tables are seldom in the cache, and copying all the entries before adding any lets the misses overlap.
 func (m *multiples) pick(picked []affine, s *Scalar) []affine {
-	negative := make([]int, 0, scalarDigits)
-	for w, digit := range signedDigits([]Scalar{*s}, m.width, windowGroups(m.width, 1)).all {
-		if digit < 0 {
-			negative = append(negative, len(picked))
-		}
-		if digit != 0 {
-			picked = append(picked, m.entries[w<<(m.width-1)+int(max(digit, -digit))-1])
+	rows, negative := windowGroups(m.width, m.rounds), make([]int, 0, scalarDigits)
+	digits := signedDigits([]Scalar{*s}, m.width, rows*m.rounds).all
+	for round := m.rounds - 1; round >= 0; round-- {
+		for row := range rows {
+			digit, entry := digits[row*m.rounds+round], &affineIdentity
+			if digit < 0 {
+				negative = append(negative, len(picked))
+			}
+			if digit != 0 {
+				entry = &m.entries[row<<(m.width-1)+int(max(digit, -digit))-1]
+			}
+			picked = append(picked, *entry)
 		}
 	}
 	for _, i := range negative {
@@ -86,13 +96,26 @@ func (m *multiples) pick(picked []affine, s *Scalar) []affine {
 	return picked
 }
 
-func sumOf(points []affine) extended {
+var affineIdentity = affine{sum: *feOne, diff: *feOne}
+
+// doublingsBefore returns how often the sum of a key's entries is doubled before the one in a place is added. Any others follow the last round.
+func doublingsBefore(place int) int {
+	if rows := windowGroups(keyWidth, keyRounds); place%rows == 0 && 0 < place && place < rows*keyRounds {
+		return keyWidth
+	}
+	return 0
+}
+
+func sumOf(picked []affine) extended {
 	if lanes != nil {
-		return lanes.sumOf(points)
+		return lanes.sumOf(picked)
 	}
 	sum := identity
-	for i := range points {
-		sum.addAffine(&points[i])
+	for i := range picked {
+		for range doublingsBefore(i) {
+			sum.double()
+		}
+		sum.addAffine(&picked[i])
 	}
 	return sum
 }

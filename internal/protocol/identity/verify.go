@@ -10,9 +10,9 @@ import (
 
 const (
 	// A key is made ready after readyAfter good signatures. So keys that push each other out add an eighth to the work at most.
-	readyAfter = 64
-	// readyKeys take 19 MiB, and are enough for the members and 300 hospitals.
-	readyKeys, countedKeys = 320, 4096
+	readyAfter = 16
+	// readyKeys take 19 MiB, and are enough for the members and 1,200 hospitals.
+	readyKeys, countedKeys = 1280, 4096
 )
 
 // These refuse only a size below 1.

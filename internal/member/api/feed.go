@@ -70,8 +70,9 @@ func (api hospitalAPI) feedDuties(ctx context.Context, name string, send func(*w
 			height     uint64
 			keys       []string
 		)
+		window, moved := api.Tallies.Window()
 		err := api.readCertified(ctx, func(v *ledger.View, reading *replica.Reading) error {
-			due, err := feed.read(v, api.Tallies.Window())
+			due, err := feed.read(v, window)
 			height, keys = v.At().Height, reading.Keys()
 			if due {
 				stateProof, err = reading.StateProofSince(feed.roster)
@@ -86,6 +87,12 @@ func (api hospitalAPI) feedDuties(ctx context.Context, name string, send func(*w
 			return err
 		}
 		waiting, cancel := context.WithDeadline(ctx, feed.next)
+		if feed.newest > feed.window && window == feed.window { // its hospital is held back
+			go func() {
+				wait.On(waiting, moved)
+				cancel()
+			}()
+		}
 		api.Replica.AwaitChange(waiting, height, keys)
 		cancel()
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
@@ -59,6 +60,7 @@ type load struct {
 	waited time.Duration // by the middle one of them
 	queued []uint64      // their numbers, rising; nil if they are few
 	window window
+	moved  wait.Signal    // fired when that has
 	panels map[string]int // how many are collecting, by panel; nil unless very many are
 	full   map[queuer]int // see findFull
 
@@ -138,7 +140,11 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.full, l.window.seats = full, cmp.Or(seats, l.window.seats)
+	before := l.window.tally
 	l.window.advance(small, agenda.Tallies, l.starved())
+	if l.window.tally > before {
+		l.moved.Fire()
+	}
 	l.queue, l.waited, l.queued = len(queue), waited, nil
 	if len(queue) >= longQueue {
 		l.queued = slices.Sorted(slices.Values(queue))
@@ -176,10 +182,10 @@ func (l *load) isQueued(number uint64) bool {
 	return found
 }
 
-func (l *load) windowNow() uint64 {
+func (l *load) windowNow() (_ uint64, moved <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.window.tally
+	return l.window.tally, l.moved.Next()
 }
 
 // countPanels finds whose tallies a long queue holds, so that one challenge cannot shut out another.
@@ -326,7 +332,8 @@ func (l *load) roomFor(panel, team string) error {
 // ease hands the slack to each part that has a fixed cost. A read crosses the mesh twice, so that gets least.
 func (w *Worker) ease() {
 	own, most := w.load.slack()
-	windowGauge.Set(float64(w.load.windowNow()))
+	window, _ := w.Window()
+	windowGauge.Set(float64(window))
 	slackGauge.Set(own.Seconds())
 	w.EaseBlocks(own, most)
 	crowding := consensus.Crowding(len(w.Replica.Roster().Members))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -58,6 +59,18 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 	}
 	if collecting := lt.Must(c.View().Agenda()).Collecting; l.queue != 0 || len(collecting) == 0 {
 		t.Errorf("%d tallies that wait for silent hospitals make a queue of %d", len(collecting), l.queue)
+	}
+}
+
+func TestAFeedIsWokenOnlyWhenTheWindowRises(t *testing.T) {
+	c, l := membertest.Backlog(10*leastWindow), new(load)
+	for review, want := range []bool{true, false} {
+		_, moved := l.windowNow()
+		l.checked(1, 0, time.Minute, 0)
+		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
+		if wait.Closed(moved) != want {
+			t.Errorf("after review %d of a starved member, a feed is woken: %v", review, !want)
+		}
 	}
 }
 

@@ -16,16 +16,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// pinnedFigures has a digest of all that version 1's own formulas gave for the scores of each kind that this file draws.
+// pinnedFigures has a digest of all that the released programs gave for the scores of each kind that this file draws, by version of the figures from 1 on.
 // Never remake them, nor change what is drawn.
-var pinnedFigures = map[string]string{
-	"a number":              "d8dc8a6981c2a8c0e02fcf63",
-	"a risk":                "fc0a04df31c9484cae95d2be",
-	"a risk for each class": "7a42d3e1fecac37786792388",
-	"a time":                "7453d4e660bfd214879ae423",
-	"classes":               "afed9870f332e5e566c61872",
-	"one of each":           "729a617f1b60a71eba3c7829",
-	"several of a kind":     "3f8b34218ee87707b425dbda",
+var pinnedFigures = map[string][3]string{
+	"a number":              {"d8dc8a6981c2a8c0e02fcf63", "d5a617579d7ebf5e2d45c321", "c177d3bc1a47e05fe990994d"},
+	"a risk":                {"fc0a04df31c9484cae95d2be", "60c40bfb36675bdc70adcf3c", "fe0f716a58ad4bdddcea4e28"},
+	"a risk for each class": {"7a42d3e1fecac37786792388", "ddacb3827635b74dbc96f4c2", "a8c7454ffabb50b5672df71d"},
+	"a time":                {"7453d4e660bfd214879ae423", "a1986ee687299e606e7adac2", "62833d821d3e14037731de06"},
+	"classes":               {"afed9870f332e5e566c61872", "5aeb6e0656864006cb59786d", "9c49af8e8a7a73722b86e86a"},
+	"one of each":           {"729a617f1b60a71eba3c7829", "e4708fcd022ea761a3a6d2fa", "1553f7c37adda9b26f4321a0"},
+	"several of a kind":     {"3f8b34218ee87707b425dbda", "a33397e9fa31c2fdd3ec385d", "73761b14bbd0864d87d37a10"},
 }
 
 // A drawnScore is one that is being drawn. Nothing in it rests on a function whose last bits differ by processor.
@@ -222,7 +222,7 @@ func (d *drawnScore) counted(c metrics.Counts, cells [][]int64, isWhole bool) me
 }
 
 // writeFigures draws a score, and writes all that a reader can ask of it.
-func writeFigures(t *testing.T, w io.Writer, seed uint64, drawTargets func(*drawnScore) []drawnTarget) {
+func writeFigures(t *testing.T, w io.Writer, version uint32, seed uint64, drawTargets func(*drawnScore) []drawnTarget) {
 	d := &drawnScore{Rand: rand.New(rand.NewPCG(seed, 3)), bins: new(wire.Bins)}
 	d.records, d.skill = anyOf(d, 0, 3, 30, 300, 300, 2000, 2000, 8000, 8000, 30000), anyOf(d, -0.5, 0, 0.1, 0.3, 0.5, 0.5, 0.7, 0.9, 0.99, 1)
 	d.sigma = anyOf(d, 0, 0, 0, 0, 0.7, 2, 6, 25)
@@ -260,7 +260,7 @@ func writeFigures(t *testing.T, w io.Writer, seed uint64, drawTargets func(*draw
 			counts[i].Signed.Withdrawable = 10
 		}
 	}
-	scored, formulas, err := applyFormulas(&wire.Row{Figures: uint32(seed % 2), Bins: d.bins}, counts)
+	scored, formulas, err := applyFormulas(&wire.Row{Figures: version, Bins: d.bins}, counts)
 	if err != nil {
 		t.Fatal(seed, err)
 	}
@@ -290,20 +290,22 @@ func writeFigures(t *testing.T, w io.Writer, seed uint64, drawTargets func(*draw
 	}
 }
 
-func TestDrawnScoresOfVersion1KeepTheirFigures(t *testing.T) {
+func TestDrawnScoresOfReleasedVersionsKeepTheirFigures(t *testing.T) {
 	if testing.Short() || runtime.GOARCH != "amd64" {
 		t.Skip("it scores thousands of tables, and elsewhere only a release's build fuses no products")
 	}
 	for name, drawTargets := range drawnTargets {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			digest := sha256.New()
-			for seed := range uint64(1000) {
-				writeFigures(t, digest, seed, drawTargets)
-			}
-			if got := fmt.Sprintf("%x", digest.Sum(nil)[:12]); got != pinnedFigures[name] {
-				t.Errorf("got %q, want %q", got, pinnedFigures[name])
-			}
-		})
+		for i, scores := range []uint64{1000, 150, 50} { // later versions take longer
+			t.Run(fmt.Sprint(name, " in version ", i+1), func(t *testing.T) {
+				t.Parallel()
+				digest := sha256.New()
+				for seed := range scores {
+					writeFigures(t, digest, uint32(i+1), seed, drawTargets)
+				}
+				if got := fmt.Sprintf("%x", digest.Sum(nil)[:12]); got != pinnedFigures[name][i] {
+					t.Errorf("got %q, want %q", got, pinnedFigures[name][i])
+				}
+			})
+		}
 	}
 }

@@ -7,10 +7,9 @@ import (
 // Version 1's formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
 // Each figure is that of the records with their truth rounded to the grid, and their prediction replaced by its bin's.
 
-// writtenRange returns the least and the greatest truth that are rounded to a row.
+// writtenRange is [table.recordedRange] with the lesser slack that version 1 had.
 func (t *table) writtenRange(row int) (low, high float64) {
-	low = (t.truth(max(row-1, 0)) + t.truth(row)) / 2
-	high = (t.truth(min(row+1, len(t.rows)-1)) + t.truth(row)) / 2
+	low, high = t.truthRange(row)
 	if resolution := float64(t.target.Resolution); resolution > 0 {
 		const slack = 1e-3 // for a grid's 32 bits
 		low, high = math.Ceil(low/resolution-slack)*resolution, math.Floor(high/resolution+slack)*resolution

@@ -79,7 +79,7 @@ func (m *Model) samplesOn(set *records.Set, predict func(*records.Set) ([]float3
 
 // SampleOfScores returns the integer scores of a head that ranks, as its bins are fitted to them.
 func (m *Model) SampleOfScores(head int, t target.Table, scores []int64) binfit.Sample {
-	sample := binfit.Sample{Axis: m.Integer.Axis(head, t), Keys: scores}
+	sample := binfit.Sample{Axis: m.axis(head, t), Keys: scores}
 	if t.Kind == target.Risk && m.Integer.Links[head].Curve == stepmodel.Held {
 		return sample.WithTiesRejoined()
 	}
@@ -103,7 +103,7 @@ func (m *Model) SamplesOf(predictions []float32) Samples {
 		}
 		axis := binfit.Floats
 		if m.Ranks(head) {
-			axis = m.Integer.Axis(head, t)
+			axis = m.axis(head, t)
 		}
 		samples[head], first = axis.SampleOf(t, own), first+1
 	}
@@ -171,7 +171,7 @@ func (m *Model) withCuts(head int, t target.Table, bins *wire.Bins) *wire.Bins {
 	}
 	bins.Cuts = nil
 	if m.Integer != nil {
-		bins.Cuts = m.Integer.Axis(head, t).CutsOf(checked)
+		bins.Cuts = m.axis(head, t).CutsOf(checked)
 	}
 	return bins
 }
@@ -193,4 +193,9 @@ func inEachPhase(spec *wire.ChallengeSpec, binsOf func(final bool, head int, t t
 		bins.Final = join(true)
 	}
 	return bins
+}
+
+// axis ties the scores of one of the integer model's heads to its predictions in a table.
+func (m *Model) axis(head int, t target.Table) binfit.Axis {
+	return binfit.Axis{Value: m.Integer.Links[head].At, Key: m.Integer.Keys(head, t), Integer: true}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel/steponnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -126,7 +127,7 @@ func inBins(admitted *model.Model, scales []*wire.Scale, bins ...*binning.Bins) 
 			t = &wire.Target{Classes: make([]string, 2)}
 		}
 		bins[head] = new(*b)
-		bins[head].Cuts = m.Axis(head, target.Table{Target: t}).CutsOf(b)
+		bins[head].Cuts = lists.Map(b.Edges, m.Keys(head, target.Table{Target: t}))
 	}
 	return &Model{must(m.In(make([]target.Table, len(bins)), bins)), admitted.Shape, scales, bins}, nil
 }

@@ -6,7 +6,7 @@
 //
 // Only a team runs that, and nobody relies on it: a score is that of whatever integer model was submitted.
 // But under version 1 the members converted each file, so its receipts rely on [OfVersion1], whose results may never change.
-// The tests of eval/v1 pin them. To change what a model of that version would give, add the difference to [edition].
+// The tests of eval/v1 and eval/export pin them. To change what a model of that version would give, add the difference to [edition].
 //
 // The same file should give the same integers on any machine, so this package
 // uses only those operations on float64 that IEEE 754 fixes to the last bit, in a fixed order.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning/binfit"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -64,13 +63,13 @@ func (l Link) Before(prediction float32) float64 {
 	return binning.Logit(prediction)
 }
 
-// Axis ties the scores of a head that is not in bins to its predictions in a table. Where the model's label decides
+// Keys returns the score at which a head that is not in bins reaches each prediction in a table. Where the model's label decides
 // the class, the threshold's key is where the label changes, and the others stay on their side of it.
-func (m *Model) Axis(head int, t target.Table) binfit.Axis {
+func (m *Model) Keys(head int, t target.Table) func(prediction float32) int64 {
 	l, reach, labelCut := m.Links[head], m.reach[head], float64(m.Integer.Heads[head].Cuts[0])
 	threshold := binning.Threshold(t.Target)
 	labelDecides := len(t.Classes) == 2 && t.Threshold == 0
-	key := func(prediction float32) int64 {
+	return func(prediction float32) int64 {
 		cut := labelCut
 		if l.Slope != 0 {
 			x := l.Before(prediction)
@@ -89,5 +88,4 @@ func (m *Model) Axis(head int, t target.Table) binfit.Axis {
 		// One that no record can reach need be no further out than this.
 		return int64(min(max(cut, float64(reach.Min-1), -intmodel.MaxValue), float64(reach.Max)))
 	}
-	return binfit.Axis{Value: l.At, Key: key, Integer: true}
 }

@@ -22,6 +22,7 @@ var pinnedFigures = map[string][3]string{
 	"a number":              {"d8dc8a6981c2a8c0e02fcf63", "d5a617579d7ebf5e2d45c321", "c177d3bc1a47e05fe990994d"},
 	"a risk":                {"fc0a04df31c9484cae95d2be", "60c40bfb36675bdc70adcf3c", "fe0f716a58ad4bdddcea4e28"},
 	"a risk for each class": {"7a42d3e1fecac37786792388", "ddacb3827635b74dbc96f4c2", "a8c7454ffabb50b5672df71d"},
+	"a risk in other bins":  {"65b1db719a799c5bcb3c5189", "f26af41817533fb0b193f6d4", "91f9b5cbcf8f5e7dfb3007e7"},
 	"a time":                {"7453d4e660bfd214879ae423", "a1986ee687299e606e7adac2", "62833d821d3e14037731de06"},
 	"classes":               {"afed9870f332e5e566c61872", "5aeb6e0656864006cb59786d", "9c49af8e8a7a73722b86e86a"},
 	"one of each":           {"729a617f1b60a71eba3c7829", "e4708fcd022ea761a3a6d2fa", "1553f7c37adda9b26f4321a0"},
@@ -169,6 +170,8 @@ func (d *drawnScore) number() drawnTarget {
 var drawnTargets = map[string]func(*drawnScore) []drawnTarget{
 	"classes": func(d *drawnScore) []drawnTarget { return []drawnTarget{d.classes(anyOf(d, 2, 2, 3, 7), 0)} },
 	"a risk":  func(d *drawnScore) []drawnTarget { return []drawnTarget{d.classes(2, anyOf(d, 2, 8, 16, 32, 64))} },
+	// With a power of two, the share of the noise that comes off each cell is exact, and the order of a sum does not show.
+	"a risk in other bins": func(d *drawnScore) []drawnTarget { return []drawnTarget{d.classes(2, anyOf(d, 6, 10, 24, 50))} },
 	"a risk for each class": func(d *drawnScore) []drawnTarget {
 		return []drawnTarget{d.classes(anyOf(d, 3, 4), anyOf(d, 8, 32))}
 	},

@@ -1,5 +1,7 @@
 # A small verifier
 
+> **Superseded in part.** Version 1's converter and formulas are [no longer copies](2027-01-10-pins-in-place-of-copies.md).
+
 A receipt is worth as much as the review of the code that checks it. That code imported 78,200 lines of this repository, among them every prover and the ledger's rules.
 It now imports 49,500, or 37,200 without version 1's formats and what only they need. The aim was 45,000 in all, and we missed it.
 

@@ -80,6 +80,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [versions](2027-01-04-versions.md) | versions, a switch of the rules by a quorum, and the upgrades that this does not allow |
 | [version-1](2027-01-08-version-1.md) | freezing version 1: its rules for replay, the formats that each tally names, and the switch |
 | [a-small-verifier](2027-01-10-a-small-verifier.md) | provers apart from verifiers, one place that chooses a format, and what is left to review |
+| [pins-in-place-of-copies](2027-01-10-pins-in-place-of-copies.md) | version 1 on today's converter and formulas, what holds its results, and the merges that were left |
 | [areas-and-programs](2027-01-04-areas-and-programs.md) | a tree that shows the design, a program for each party, and the field's own words |
 
 | how we know that it works | |

@@ -74,7 +74,7 @@ func (s *step) recount() {
 	// Members repeat these words for as long as they hold.
 	for _, name := range state.Directories.Edit(s.View, state.Only).Hospitals {
 		hospital := s.hospital(name)
-		hospital.LostBy = nil
+		hospital.LostBy, hospital.DisconnectedBy = nil, nil
 		for _, duty := range hospital.Duties {
 			duty.LateVouchers = nil
 		}

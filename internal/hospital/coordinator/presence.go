@@ -19,7 +19,8 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		seats, newSeats := c.Seats.Get()
 		patience := seats.SignOfLife()
 		working, newClaims := c.claims.unheard(d)
-		if len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
+		isMissed := d.Record.GetDisconnected() || time.Duration(d.Record.GetSilentMs())*time.Millisecond >= patience
+		if len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || !isMissed) {
 			isRepeat = false
 			select {
 			case <-newClaims:

@@ -224,7 +224,7 @@ func (g *game) hospitalsAct(at int64) (entries [][]byte) {
 	g.owing(func(h int, hospital *wire.Hospital, duty *wire.Duty) {
 		if g.upAt(h, at) > at {
 			g.missed[h] = true
-			if ledger.WantsWordOf(hospital, 0) {
+			if ledger.WantsWordOf(hospital, 0, false) {
 				unreachable = append(unreachable, hospital.Card.Name)
 			}
 			return
@@ -268,8 +268,10 @@ func (g *game) hospitalsAct(at int64) (entries [][]byte) {
 		entries = append(entries, g.byMembers(g.c.Faulty()+1, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: &wire.Vouch{FalseReports: forged}}})...)
 	}
 	if unreachable != nil {
-		word := &wire.Unreachable{Hospitals: unreachable, SeenHeight: g.c.At.Height}
-		entries = append(entries, g.byMembers(len(g.c.Quorum()), &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})...)
+		for _, disconnected := range []bool{true, false} {
+			word := &wire.Unreachable{Hospitals: unreachable, SeenHeight: g.c.At.Height, Disconnected: disconnected}
+			entries = append(entries, g.byMembers(len(g.c.Quorum()), &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})...)
+		}
 	}
 	return entries
 }

@@ -67,7 +67,8 @@ type intake struct {
 	fragments      *assembly.Store
 
 	mu      sync.Mutex
-	senders map[string]*sender // by name: the hospitals with a stream or an unanswered request
+	senders map[string]*sender   // by name: the hospitals with a stream or an unanswered request
+	ended   map[string]time.Time // by name: when the last stream ended, of those that have had one and have none
 }
 
 // A bay is memory for requests that are being checked. Anyone may take what there is of its spare half. The other half
@@ -132,7 +133,7 @@ type sender struct {
 func newIntake() *intake {
 	return &intake{
 		bays: [2]bay{newBay(shortHalfBytes), newBay(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
-		isSlow: func([]byte) bool { return false }, isStarved: func() bool { return false }, senders: map[string]*sender{},
+		isSlow: func([]byte) bool { return false }, isStarved: func() bool { return false }, senders: map[string]*sender{}, ended: map[string]time.Time{},
 	}
 }
 
@@ -351,6 +352,7 @@ func (in *intake) join(hospital string, out *answerer) *sender {
 	if in.senders[hospital] == nil {
 		in.senders[hospital] = &sender{name: hospital, tokens: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}, feeds: make(chan struct{}, maxFeeds)}
 	}
+	delete(in.ended, hospital)
 	in.senders[hospital].streams++
 	in.senders[hospital].newest = out
 	return in.senders[hospital]
@@ -371,6 +373,18 @@ func (in *intake) heard(hospital string) time.Time {
 	}
 }
 
+// endedBetween returns the hospitals whose last stream ended between two times.
+func (in *intake) endedBetween(from, to time.Time) (names []string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for name, at := range in.ended {
+		if at.After(from) && at.Before(to) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // askForPing does nothing if the hospital has no stream.
 func (in *intake) askForPing(hospital string) {
 	in.mu.Lock()
@@ -388,6 +402,9 @@ func (in *intake) update(from *sender, streams, slots int) {
 	defer in.mu.Unlock()
 	from.streams += streams
 	from.slots += slots
+	if streams < 0 && from.streams == 0 {
+		in.ended[from.name] = time.Now()
+	}
 	if from.freed != nil {
 		close(from.freed)
 		from.freed = nil

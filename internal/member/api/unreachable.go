@@ -16,9 +16,13 @@ const (
 	lostAfter = ledger.LeastUnreachableMs*time.Millisecond - 500*time.Millisecond
 	// doubtAfter is when it is asked for a ping. One that follows only members which it cannot reach does not know that it owes a report, and sends none unasked.
 	doubtAfter = 1500 * time.Millisecond
-	lookEvery  = 200 * time.Millisecond
+	lookEvery  = 100 * time.Millisecond
 	// A member that could not look for this long has been paused itself, and knows nothing of that time.
 	longestBlink = time.Second
+	// redialWithin is how long a running hospital takes to replace a stream that has ended.
+	redialWithin = 500 * time.Millisecond
+	// For so long after a member has been paused or cut off, a stream may end for that reason.
+	ownFaultFor = 5 * time.Second
 )
 
 // A lookout finds the hospitals that owe a report, and from which this member has had no bytes for a while.
@@ -26,12 +30,13 @@ const (
 type lookout struct {
 	quietSince map[string]time.Time // for each hospital that owes a report
 	looked     time.Time
+	outOfTouch time.Time // when this member last was
 }
 
 func (l *lookout) look(now time.Time, owing []string, heard func(hospital string) time.Time) (lost []string) {
 	known := l.quietSince
 	if now.Sub(l.looked) > longestBlink {
-		known = nil
+		known, l.outOfTouch = nil, now
 	}
 	l.quietSince, l.looked = make(map[string]time.Time, len(owing)), now
 	for _, name := range owing {
@@ -63,38 +68,38 @@ func (l *lookout) inDoubt() (names []string) {
 // WatchHospitals tells the ledger of the hospitals that this member cannot hear, until ctx ends.
 // Call it once the member has caught up.
 func (s *Server) WatchHospitals(ctx context.Context) {
-	var (
-		l        lookout
-		nextWord time.Time
-	)
+	var l lookout
+	nextWord := map[bool]map[string]time.Time{false: {}, true: {}} // by its kind, and then by hospital, so that none waits for the word on another
 	for wait.For(ctx, lookEvery) {
-		word := new(wire.Unreachable)
-		err := s.Replica.ReadCached(func(v *ledger.View) error {
+		now := time.Now()
+		if !s.Replica.HearsQuorum() {
+			l.outOfTouch = now
+		}
+		_ = s.Replica.ReadCached(func(v *ledger.View) error { // a member that cannot read its state stops by itself
 			agenda, err := v.Agenda()
-			if err != nil {
-				return err
-			}
-			word.SeenHeight = v.At().Height
-			for _, name := range l.look(time.Now(), agenda.Owing, s.intake.heard) {
-				hospital, err := v.Hospital(name)
-				if err != nil {
-					return err
+			lost := l.look(now, agenda.GetOwing(), s.intake.heard)
+			for disconnected, names := range map[bool][]string{false: lost, true: s.intake.endedBetween(l.outOfTouch.Add(ownFaultFor), now.Add(-redialWithin))} {
+				word := &wire.Unreachable{SeenHeight: v.At().Height, Disconnected: disconnected}
+				for _, name := range names {
+					if hospital, err := v.Hospital(name); err == nil && now.After(nextWord[disconnected][name]) && ledger.WantsWordOf(hospital, s.Replica.Self(), disconnected) {
+						word.Hospitals, nextWord[disconnected][name] = append(word.Hospitals, name), now.Add(time.Second)
+					}
 				}
-				if ledger.WantsWordOf(hospital, s.Replica.Self()) {
-					word.Hospitals = append(word.Hospitals, name)
+				if len(word.Hospitals) > 0 {
+					go s.tell(word)
 				}
 			}
-			return nil
+			return err
 		})
 		for _, name := range l.inDoubt() {
 			s.intake.askForPing(name)
 		}
-		if err != nil || len(word.Hospitals) == 0 || time.Now().Before(nextWord) {
-			continue
-		}
-		nextWord = time.Now().Add(time.Second)
-		go s.Submitter.Post(&wire.Entry{Generation: s.Replica.GenerationToName(), Step: &wire.Entry_Unreachable{Unreachable: word}}).Wait(ctx) // the state shows what counted
 	}
+}
+
+// tell does not wait for the verdict, since the state shows what counted.
+func (s *Server) tell(word *wire.Unreachable) {
+	s.Submitter.Post(&wire.Entry{Generation: s.Replica.GenerationToName(), Step: &wire.Entry_Unreachable{Unreachable: word}})
 }
 
 // HearsHospital reports whether a hospital is running, even one that owes nothing, in a consortium of so many members.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -39,4 +40,28 @@ func TestOnlyALastingQuietIsALostLink(t *testing.T) {
 			t.Errorf("%s: lost at %v, want %v", name, lostAt, c.lostAt)
 		}
 	}
+}
+
+func TestAHospitalIsDisconnectedOnlyFromItsLastStreamsEndUntilItsNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, start := newIntake(), time.Now()
+		want := func(when string, from time.Time, count int) {
+			time.Sleep(time.Second)
+			if names := in.endedBetween(from, time.Now().Add(-redialWithin)); len(names) != count {
+				t.Errorf("%s, these are disconnected: %v", when, names)
+			}
+		}
+		h := in.join("h", nil)
+		in.join("h", nil)
+		in.update(h, -1, 0)
+		want("with one stream left", start, 0)
+		in.update(h, -1, 0)
+		if names := in.endedBetween(start, time.Now().Add(-redialWithin)); names != nil {
+			t.Errorf("%v had no time to dial again", names)
+		}
+		want("with none", start, 1)
+		want("if this member has been out of touch since", time.Now(), 0)
+		in.join("h", nil)
+		want("with a new one", start, 0)
+	})
 }

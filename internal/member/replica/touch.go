@@ -15,7 +15,7 @@ const outOfTouchAfter = 3 * time.Second
 // It is for a stream of states, on which no news passes for a ledger at rest. Unlike a read index, it sends nothing.
 func (r *Replica) WhileCurrent(ctx context.Context) error {
 	for wait.For(ctx, time.Second) {
-		isCurrent := r.Reach(ctx, r.Head().Height+r.Behind()) == nil && r.hearsQuorum()
+		isCurrent := r.Reach(ctx, r.Head().Height+r.Behind()) == nil && r.HearsQuorum()
 		if !isCurrent && ctx.Err() == nil {
 			return ErrNotCurrent
 		}
@@ -23,7 +23,8 @@ func (r *Replica) WhileCurrent(ctx context.Context) error {
 	return nil
 }
 
-func (r *Replica) hearsQuorum() bool {
+// HearsQuorum reports whether a quorum has lately been in touch with this member.
+func (r *Replica) HearsQuorum() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m, heard := r.latest().membership, 0

@@ -29,7 +29,7 @@ func absentSeats(v *ledger.View, panel string, seats []*wire.Seat) ([]bool, erro
 			return nil, err
 		}
 		duty := ledger.DutyOn(hospital, panel)
-		absent[i] = duty == nil || duty.Missed || ledger.Absent(hospital, duty, challenge.Spec, identity.Faulty(len(roster.Members)))
+		absent[i] = duty == nil || duty.Missed || hospital.Disconnected || ledger.Absent(hospital, duty, challenge.Spec, identity.Faulty(len(roster.Members)))
 	}
 	return absent, nil
 }

@@ -4898,6 +4898,7 @@ type Unreachable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hospitals     []string               `protobuf:"bytes,1,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
 	SeenHeight    uint64                 `protobuf:"varint,2,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
+	Disconnected  bool                   `protobuf:"varint,4800,opt,name=disconnected,proto3" json:"disconnected,omitempty"`            // this says only that their streams have ended, and that they have not dialled again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4944,6 +4945,13 @@ func (x *Unreachable) GetSeenHeight() uint64 {
 		return x.SeenHeight
 	}
 	return 0
+}
+
+func (x *Unreachable) GetDisconnected() bool {
+	if x != nil {
+		return x.Disconnected
+	}
+	return false
 }
 
 type Invite struct {
@@ -6575,11 +6583,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bstuck_on\x18\xf1\x15 \x01(\x04R\astuckOn\x12\x13\n" +
 	"\x04memo\x18\xe4\x19 \x01(\fR\x04memo\x12\x19\n" +
 	"\aretired\x18\xf0\x1a \x03(\tR\aretired\x12\x13\n" +
-	"\x04idle\x18\xaa$ \x01(\bR\x04idle\"L\n" +
+	"\x04idle\x18\xaa$ \x01(\bR\x04idle\"q\n" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +
-	"seenHeight\"\x84\x01\n" +
+	"seenHeight\x12#\n" +
+	"\fdisconnected\x18\xc0% \x01(\bR\fdisconnected\"\x84\x01\n" +
 	"\x06Invite\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\x123\n" +

@@ -331,6 +331,11 @@ SCORES ?= 100000
 bench-age: runtime
 	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run OldLedger -aged-scores $(SCORES)
 
+# A member's return from a lost disk with 5,000 scores of real size, under load, against its line's and its disk's speed. It needs 12 GB of disk.
+.PHONY: bench-return
+bench-return: runtime
+	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run SpeedOfItsLine -returned-scores 5000
+
 # What a member carries on 16 cores, against 4. It needs twenty idle cores.
 .PHONY: bench-cores
 bench-cores: runtime

@@ -2,20 +2,27 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/consensus/consensustest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -97,7 +104,14 @@ func folderBytes(dir string) (size int64) {
 	return size
 }
 
-// age gives every member a data folder with so many scores.
+func madeUpReport(number uint64, seat uint32) []byte {
+	if *returnedScores > 0 {
+		return realSizedReport(number, seat)
+	}
+	return fmt.Append(nil, number, seat)
+}
+
+// age gives every member a data folder with so many scores. They share one copy of the blobs.
 func (c *cluster) age(scores int) {
 	keys := map[string]*identity.Key{lt.Organiser: lt.Must(identity.ReadKey(c.OrganiserKey()))}
 	var voters []*identity.Key
@@ -106,7 +120,11 @@ func (c *cluster) age(scores int) {
 		keys[lt.MemberName(identity.MemberByKey(c.Trust.Latest(), key.Public()).Id)], voters = key, append(voters, key)
 	}
 	l, dir := lt.NewWith(c.Trust, keys), c.Members[0].Data()
-	l.Launch(l.Spec("sepsis"), slices.Repeat([]uint64{10}, agedHospitals), "ada")
+	spec := l.Spec("sepsis")
+	if *returnedScores > 0 { // so that a set of shares has its real size too
+		spec.Targets[0].Classes = local.Names("class", 10)
+	}
+	l.Launch(spec, slices.Repeat([]uint64{10}, agedHospitals), "ada")
 	l.Score("ada", "sepsis", "1")
 	for number := 2 + scoresInAChallenge; number <= scores; number += scoresInAChallenge {
 		l.Launch(l.Spec(agedChallenge(number)), slices.Repeat([]uint64{10}, agedHospitals), "ada")
@@ -135,15 +153,29 @@ func (c *cluster) age(scores int) {
 	close(blocks)
 	<-stored
 	ok(c.t, consensustest.Decide(db, c.Trust, voters, l.At))
+	storePretendBlobs(l, dir, uint64(max(scores-max(agedBlobs, *returnedScores), 0)+1), uint64(scores))
+	if *returnedScores > 0 {
+		scrubOnce(c.t, r, dir)
+	}
 	r.Close()
 	ok(c.t, db.Close())
 	db.Wait()
 
-	storePretendBlobs(l, dir, uint64(max(scores-agedBlobs, 0)+1), uint64(scores))
+	for _, folder := range blobs.Folders {
+		ok(c.t, os.Rename(filepath.Join(dir, folder), filepath.Join(c.Dir, folder)))
+	}
 	for _, n := range c.Members[1:] {
 		ok(c.t, os.RemoveAll(n.Data()))
 		ok(c.t, os.CopyFS(n.Data(), os.DirFS(dir)))
 		ok(c.t, original.Stamp(n.Data()))
+	}
+	for _, n := range c.Members {
+		for _, folder := range blobs.Folders {
+			ok(c.t, os.Mkdir(filepath.Join(n.Data(), folder), 0o700))
+			for _, pack := range lt.Must(os.ReadDir(filepath.Join(c.Dir, folder))) {
+				ok(c.t, os.Link(filepath.Join(c.Dir, folder, pack.Name()), filepath.Join(n.Data(), folder, pack.Name())))
+			}
+		}
 	}
 }
 
@@ -172,7 +204,7 @@ func pretendScores(l *lt.Consortium, first, count int) {
 		}
 		offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: l.Submission(team, agedChallenge(number), fmt.Sprint(number), ledger.Day(l.At.TimeMs))})
 		for seat := range uint32(agedHospitals) {
-			reports.Reports = append(reports.Reports, lt.MadeUp(uint64(number), seat, ""))
+			reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: uint64(number), Seat: seat, Hash: wire.Hash(madeUpReport(uint64(number), seat))})
 		}
 		counts := make([]uint64, terms.Decrypted)
 		counts[0] = uint64(number)
@@ -185,28 +217,36 @@ func pretendScores(l *lt.Consortium, first, count int) {
 
 // storePretendBlobs stores the blobs of some tallies. Their shares are real ones, of the first tally's reports, since a member checks those that it fetches.
 func storePretendBlobs(l *lt.Consortium, dir string, first, last uint64) {
-	var models, evidence []packs.Item
+	models, evidence := lt.Must(packs.Open(filepath.Join(dir, "models"))), lt.Must(packs.Open(filepath.Join(dir, "evidence")))
+	defer models.Close()
+	defer evidence.Close()
 	key, reports := lt.Must(l.View().Terms(l.Tally(1))).Key, l.CheckedReports(1)
+	var keyShares []*tally.KeyShare
+	for _, member := range l.Everyone()[:key.Threshold()] {
+		keyShares = append(keyShares, l.KeyShare(l.Tally(1), member))
+	}
+	var storing errgroup.Group
+	storing.SetLimit(runtime.GOMAXPROCS(0))
 	for number := first; number <= last; number++ {
 		t, model := l.Tally(number), fmt.Append(nil, number)
-		models = append(models, packs.Item{Pack: packs.Hash(wire.Hash(model)), Data: model})
-		for i, seat := range t.Seal.Cohort {
-			report, real := l.Blobs[string(t.Seal.Reports[i])]
-			if !real {
-				report = fmt.Append(nil, number, seat, " ")
+		storing.Go(func() error {
+			var blobs [][]byte
+			for i, seat := range t.Seal.Cohort {
+				report, real := l.Blobs[string(t.Seal.Reports[i])]
+				if !real {
+					report = madeUpReport(number, seat)
+				}
+				blobs = append(blobs, report)
 			}
-			evidence = append(evidence, packs.Item{Pack: packs.Hash(t.Id), Data: report})
-		}
-		sum := lt.Must(key.Sum(form.SumContext(l.Trust.ID, t), reports))
-		set := &wire.ShareSet{Sum: sum.Bytes()}
-		for _, member := range l.Everyone()[:key.Threshold()] {
-			set.Shares = append(set.Shares, l.Share(number, member, sum))
-		}
-		evidence = append(evidence, packs.Item{Pack: packs.Hash(t.Id), Data: wire.Encode(set)})
+			sum := lt.Must(key.Sum(form.SumContext(l.Trust.ID, t), reports))
+			set := &wire.ShareSet{Sum: sum.Bytes()}
+			for member, keyShare := range keyShares {
+				set.Shares = append(set.Shares, form.SignShare(l.Trust.ID, l.Member(uint32(member)), t, sum, lt.Must(tallyprover.Share(keyShare, sum))))
+			}
+			err := errors.Join(models.Append(packs.Hash(wire.Hash(model)), model), evidence.Append(packs.Hash(t.Id), append(blobs, wire.Encode(set))...))
+			punchHoles(filepath.Join(dir, "evidence", fmt.Sprintf("%x", t.Id)))
+			return err
+		})
 	}
-	for name, items := range map[string][]packs.Item{"models": models, "evidence": evidence} {
-		store := lt.Must(packs.Open(filepath.Join(dir, name)))
-		lt.Must(0, store.Put(items...))
-		lt.Must(0, store.Close())
-	}
+	lt.Must(0, storing.Wait())
 }

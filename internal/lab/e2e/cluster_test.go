@@ -44,6 +44,7 @@ func takeRoom(t *testing.T) {
 // setup describes a consortium.
 type setup struct {
 	members int // 4 unless set
+	teams   int // 3 unless set
 	tasks   []*task
 	// These are for challenges that are no task.
 	challenges []local.Challenge
@@ -104,7 +105,7 @@ func layOut(t *testing.T, s setup) *cluster {
 		binary, err = raceBinary()
 	}
 	ok(t, err)
-	plan := local.Plan{Members: cmp.Or(s.members, 4), Teams: local.Names("team", 3), Challenges: s.challenges, ConfigureMember: s.configure}
+	plan := local.Plan{Members: cmp.Or(s.members, 4), Teams: local.Names("team", cmp.Or(s.teams, 3)), Challenges: s.challenges, ConfigureMember: s.configure}
 	plan.MemoryMiB = cmp.Or(s.memoryMiB, heap.LeastBound)
 	hospitals := s.hospitals
 	for _, k := range s.tasks {

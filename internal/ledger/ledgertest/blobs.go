@@ -178,7 +178,7 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 	toss := form.NoiseToss(c.Trust.ID, key, t)
 	var sent []tally.SentShare
 	for _, member := range c.Everyone()[:key.Threshold()] {
-		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(coinprover.Share(toss, c.keyShare(t, member)))})
+		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(coinprover.Share(toss, c.KeyShare(t, member)))})
 	}
 	shares, _ := toss.CheckShares(sent)
 	tossed, proof, err := toss.Combine(shares)
@@ -188,10 +188,11 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 // NoiseCoinShare returns a member's share of that coin.
 func (c *Consortium) NoiseCoinShare(number uint64, member uint32) []byte {
 	t := c.Tally(number)
-	return Must(coinprover.Share(form.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t), c.keyShare(t, member)))
+	return Must(coinprover.Share(form.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t), c.KeyShare(t, member)))
 }
 
-func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
+// KeyShare returns a member's share of a tally's key.
+func (c *Consortium) KeyShare(t *wire.Tally, member uint32) *tally.KeyShare {
 	v := c.View()
 	return Must(c.openShare(Must(v.Key(Must(v.Terms(t)).Epoch)), member))
 }
@@ -199,7 +200,7 @@ func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
 // Share returns a member's signed share of a tally's sum.
 func (c *Consortium) Share(number uint64, member uint32, sum *tally.Sum) *wire.Signed {
 	t := c.Tally(number)
-	return form.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(tallyprover.Share(c.keyShare(t, member), sum)))
+	return form.SignShare(c.Trust.ID, c.Member(member), t, sum, Must(tallyprover.Share(c.KeyShare(t, member), sum)))
 }
 
 // CoinAnswer returns a member's answer to a seat's request for its coin, before it is signed.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -126,7 +127,18 @@ func reportIn(blob []byte) (*wire.Report, error) {
 	if err := proto.Unmarshal(blob, signed); err != nil {
 		return nil, err
 	}
-	return report, proto.Unmarshal(signed.Payload, report)
+	if err := proto.Unmarshal(signed.Payload, report); err != nil || report.Attachment == nil {
+		return report, err
+	}
+	attached, attachment := protofield.First(blob, 13).Contents, new(wire.Attachment)
+	if !bytes.Equal(hash(attached), report.Attachment) || proto.Unmarshal(attached, attachment) != nil {
+		return nil, errors.New("a report lacks the attachment that it names")
+	}
+	report.Inference = attachment.Inference
+	if report.Coin != nil {
+		report.Coin.Proof = attachment.CoinProof
+	}
+	return report, nil
 }
 
 func carriesProofs(r *wire.Receipt, due bool) error {
@@ -135,7 +147,7 @@ func carriesProofs(r *wire.Receipt, due bool) error {
 		if err != nil {
 			return err
 		}
-		if has := len(report.Inference) > 0 || (len(report.Attachment) > 0 && bytes.Equal(hash(protofield.First(blob, 13).Contents), report.Attachment)); has != due {
+		if has := len(report.Inference) > 0; has != due {
 			return fmt.Errorf("report %d has a proof of inference: %t; one was due: %t", i, has, due)
 		}
 	}

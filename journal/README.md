@@ -259,3 +259,5 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-half-year](2027-01-10-a-half-year.md) | the rules on epochs in virtual time and on real nodes, which rule for a narrow score is best, and ties for a score that lacks records |
 | [the-epochs-checked](2027-01-10-the-epochs-checked.md) | how an independent test made the wrong team win and sharpened an old leak, the fixes, and which judges got easier |
 | [the-judges-read](2027-01-10-the-judges-read.md) | an independent reading of the tests that changed with epochs and the default terms, and the strictness that it gave back |
+| [a-model-that-hospitals-run](2027-01-10-a-model-that-hospitals-run.md) | why the terms fix an external model's one submission, which bins suit a validation, and how its report is made |
+| [no-deviation-between-sites](2027-01-10-no-deviation-between-sites.md) | what a sum of squares tells of one site, and why no report has it |

@@ -241,9 +241,14 @@ func (c *challengeInfo) write(w io.Writer) {
 	if form.HasBundles(c.spec) {
 		takes = "one patient, as the inputs below"
 	}
-	fmt.Fprintf(w, "a model\ttakes %s, in at most %d bytes and at a cost of at most %d\n", takes, c.MaxModelBytes, c.MaxModelCost)
+	takes = fmt.Sprintf("takes %s, in at most %d bytes and at a cost of at most %d", takes, c.MaxModelBytes, c.MaxModelCost)
+	inference := inferenceTerms[c.Inference]
+	if m := c.spec.ExternalModel; m != nil {
+		takes, inference = "is only "+form.DescribeExternal(m), "is not proved, since each hospital runs the model by itself"
+	}
+	fmt.Fprintf(w, "a model\t%s\n", takes)
 	c.writeNoise(w)
-	fmt.Fprintf(w, "inference\t%s\n", inferenceTerms[c.Inference])
+	fmt.Fprintf(w, "inference\t%s\n", inference)
 	features := strings.Join(c.Features, ", ")
 	if e := c.Encoder; e != nil {
 		fmt.Fprintf(w, "encoder\t%s, with the digest %s; heads are proved on its embeddings, which are the last %d features\n", e.Name, e.SHA256, e.Width)

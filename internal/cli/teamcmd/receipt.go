@@ -144,68 +144,82 @@ func (s *savedReceipt) write(w io.Writer) {
 }
 
 func (a *app) verify() *cobra.Command {
-	var (
-		trustFile, modelFile string
-		allowShort           bool
-	)
 	cmd := &cobra.Command{
 		Use:   "verify RECEIPT --trust FILE",
 		Short: "Check the receipt for a score or a trained model offline, against the trust file alone",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			trust, err := client.ReadTrust(trustFile) // to say if the signers have handed over since
-			if err != nil {
-				return cli.SetupError{Err: err}
-			}
-			opened, err := os.Open(args[0])
-			if err != nil {
-				return fmt.Errorf("reading the receipt: %w", err)
-			}
-			defer opened.Close()
-			file := bufio.NewReader(opened)
-			if jobreceipt.Detect(file) {
-				return a.verifyJob(trust, file, modelFile)
-			}
-			var model []byte
-			if modelFile != "" {
-				model, err = readModel(modelFile)
-				if err != nil {
-					return err
-				}
-			}
-			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: quantize.Finder(model), AllowShort: allowShort})
-			if err != nil {
-				return a.printRejection(err)
-			}
-			result := struct {
-				Valid bool `json:"valid"`
-				*receipt.Proved
-			}{true, proved}
-			return a.Print(result, func(w io.Writer) {
-				writeValid(w, trust, proved.Steps)
-				if proved.Short {
-					fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
-				}
-				if proved.Step != nil {
-					writeStep(w, proved.Step)
-				} else {
-					writeScore(w, proved.Score)
-				}
-				writeAllCautions(w, proved.NotProved)
-			})
-		},
 	}
-	cli.RequiredFlag(cmd, &trustFile, "trust", cli.TrustUsage)
+	checkOffline(cmd, func(o *offline, trust *identity.Trust, opened io.Reader) error {
+		file := bufio.NewReader(opened)
+		if jobreceipt.Detect(file) {
+			return a.verifyJob(trust, file, o.modelFile)
+		}
+		proved, err := o.verify(trust, file)
+		if err != nil {
+			return a.printRejection(err)
+		}
+		result := struct {
+			Valid bool `json:"valid"`
+			*receipt.Proved
+		}{true, proved}
+		return a.Print(result, func(w io.Writer) {
+			writeValid(w, trust, proved.Steps)
+			if proved.Short {
+				fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
+			}
+			if proved.Step != nil {
+				writeStep(w, proved.Step)
+			} else {
+				writeScore(w, proved.Score)
+			}
+			writeAllCautions(w, proved.NotProved)
+		})
+	})
+	return cmd
+}
+
+// offline is the flags of a command that checks a receipt's file.
+type offline struct {
+	trustFile, modelFile string
+	allowShort           bool
+}
+
+func (o *offline) verify(trust *identity.Trust, file io.Reader) (_ *receipt.Proved, err error) {
+	var model []byte
+	if o.modelFile != "" {
+		model, err = readModel(o.modelFile)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: quantize.Finder(model), AllowShort: o.allowShort})
+}
+
+// checkOffline gives a command those flags, and has it run with the receipt that it names.
+func checkOffline(cmd *cobra.Command, run func(*offline, *identity.Trust, io.Reader) error) {
+	o := new(offline)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		trust, err := client.ReadTrust(o.trustFile) // to say if the signers have handed over since
+		if err != nil {
+			return cli.SetupError{Err: err}
+		}
+		file, err := os.Open(args[0])
+		if err != nil {
+			return fmt.Errorf("reading the receipt: %w", err)
+		}
+		defer file.Close()
+		return run(o, trust, file)
+	}
+	cli.RequiredFlag(cmd, &o.trustFile, "trust", cli.TrustUsage)
 	// A short receipt is small enough to send with a paper. This is off because no hospital's proof is then checked, and a script reads only the exit
 	// status. Give it if the members' word for those proofs is enough. See journal/2027-01-08-what-the-board-says.md.
-	cmd.Flags().BoolVar(&allowShort, "allow-short", false, "also accept a short receipt, in which no hospital's proof can be checked")
+	cmd.Flags().BoolVar(&o.allowShort, "allow-short", false, "also accept a short receipt, in which no hospital's proof can be checked")
 	cmd.Flags().Bool("full", false, "refuse a short receipt, which is the default")
 	cmd.MarkFlagsMutuallyExclusive("full", "allow-short")
 	// With the model, the proofs of inference are checked too, and that step no longer rests on the quorum. It is off because a receipt is public, and
 	// so does not hold the model. Give it whenever you have the file. Over 988 hospitals, a linear model's receipt took 2.0 s on four cores with it, and
 	// 1.3 s without. See journal/2027-01-04-proved-scores.md, and journal/2027-01-04-earlier-figures.md for the figures.
-	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the one that was submitted, and with it the proofs of inference")
-	return cmd
+	cmd.Flags().StringVar(&o.modelFile, "model", "", "also check that this `FILE` is the one that was submitted, and with it the proofs of inference")
 }
 
 func writeStep(w io.Writer, step *receipt.ProvedStep) {

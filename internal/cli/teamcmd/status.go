@@ -64,7 +64,7 @@ func (a *app) printStatus(s *client.Status) error {
 		NotProved []string `json:"not_proved,omitempty"`
 	}{Status: s}
 	if s.Score != nil {
-		result.NotProved = receipt.NotProved
+		result.NotProved = receipt.NotProvedOf(s.Score)
 	}
 	return a.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), s.Allowance.Words)

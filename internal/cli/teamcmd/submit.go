@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -21,7 +23,7 @@ import (
 func (a *app) submit() *cobra.Command {
 	var challenge, title, keep, beside, against string
 	cmd := &cobra.Command{
-		Use:   "submit MODEL.onnx --challenge NAME",
+		Use:   "submit [MODEL.onnx] --challenge NAME",
 		Short: "Submit a model to a challenge",
 		Long: `Submit a model to a challenge. The command returns once the submission is saved on the ledger,
 or with --wait once it has a score. Sending the same model again, with the same sample, is safe and takes no more quota.
@@ -33,8 +35,10 @@ A model is not sent if the trial finds a mistake in it, if nothing here has run 
 The refusal lists every reason. --force overrules those, and prints each as a warning. Beside --risks, it overrules no mistake.
 
 If its inference can be proved, the model is converted here, and its integer model is what is sent and scored.
-That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two together.`,
-		Args: cobra.ExactArgs(1),
+That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two together.
+
+If the challenge names an external model, which its hospitals run themselves, give no file.`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
@@ -58,9 +62,12 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 	wait := waitFlags(cmd)
 	var remote *cli.Remote
 	remote = a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
-		model, err := readModel(args[0])
+		model, bins, err := modelToSubmit(ctx, c, challenge, args)
 		if err != nil {
 			return err
+		}
+		if len(args) == 0 && slices.ContainsFunc([]string{"against", "bins", "risks", "refit", "sample", "keep"}, cmd.Flags().Changed) {
+			return errors.New("the terms fix an external model's bins, so leave out --against, --bins, --risks, --refit, --sample and --keep")
 		}
 		stretches := remote.Timeout > 0 && !cmd.Flags().Changed("timeout")
 		if len(model) > wire.LargeModelBytes && stretches {
@@ -70,7 +77,6 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 			ctx, cancel = remote.Limit(cmd.Context())
 			defer cancel()
 		}
-		var bins *wire.Bins
 		sources := [][]byte{model}
 		if cmd.Flags().Changed("against") {
 			second, err := readModel(against)
@@ -81,7 +87,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		}
 		if len(sources) > 1 {
 			model, bins, err = a.preparePair(ctx, c, challenge, model, sources[1], options)
-		} else {
+		} else if len(args) > 0 {
 			model, bins, err = a.prepare(ctx, c, challenge, model, options)
 		}
 		if err != nil {
@@ -103,7 +109,9 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		}
 		a.warnIfNotEntered(status)
 		receipt := cmp.Or(wait.receipt, beside, fmt.Sprintf("%s-%d", status.Challenge, status.Tally))
-		a.keepIntegerModel(status.File, keep, receipt, []string{args[0], against})
+		if len(args) > 0 {
+			a.keepIntegerModel(status.File, keep, receipt, []string{args[0], against})
+		}
 		if status.Stage == ledger.Entered { // its score may be months away, so even --wait ends here
 			defer a.Note("It has no score before the final. \"tallyboard status %d --wait\" waits for that.", status.Tally)
 			return a.printStatus(status)
@@ -116,6 +124,22 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		return a.printStatus(status)
 	})
 	return cmd
+}
+
+// modelToSubmit reads the file that is named. With none, it returns all that is sent for the challenge's external model.
+func modelToSubmit(ctx context.Context, c *cli.Connection, challenge string, paths []string) ([]byte, *wire.Bins, error) {
+	if len(paths) > 0 {
+		model, err := readModel(paths[0])
+		return model, nil, err
+	}
+	terms, err := c.Terms(ctx, challenge)
+	if err != nil {
+		return nil, nil, err
+	}
+	if terms.ExternalModel == nil {
+		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "give the model to submit, since %s names none that its hospitals run themselves", challenge)
+	}
+	return stepmodel.External(), form.ExternalBins(terms.ExternalModel), nil
 }
 
 // warnIfNotEntered is for a model that does not go to the final: the team has chosen another, or has sent this one before and another since.

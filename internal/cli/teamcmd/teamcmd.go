@@ -12,7 +12,7 @@ func Add(program *cli.App) {
 	a := &app{program}
 	a.Add("Scoring models:", a.join(), a.submit(), a.status(), a.leaderboard(), a.final(), a.model())
 	a.Add("Training models:", a.train())
-	a.Add("Checking scores:", a.receipt(), a.verify(), a.checker(), a.audit(), receiptsTopic())
+	a.Add("Checking scores:", a.receipt(), a.verify(), a.report(), a.checker(), a.audit(), receiptsTopic())
 	a.Add(cli.SettingUp, a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.challenge(),
 		a.Forward(cli.MemberProgram, "member", "Run one of the consortium's members"),
 		a.Forward(cli.HospitalProgram, "hospital", "Score models on a hospital's own records"))

@@ -51,6 +51,8 @@ type File struct {
 	Inputs []Input `toml:"inputs,omitempty" json:"inputs,omitempty"`
 	// Encoder adds its embedding's columns to the features.
 	Encoder *Encoder `toml:"encoder" json:"encoder,omitempty"`
+	// ExternalModel is set if the only feature is the risk from a model that the hospitals run themselves.
+	ExternalModel *ExternalModel `toml:"external_model" json:"external_model,omitempty"`
 
 	// These describe one [Target] that is a class, or with Labels, several that are alike. Targets can stand in their place.
 	Label         string   `toml:"label,omitempty" json:"label,omitempty"`
@@ -232,6 +234,9 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if err := f.setTargets(spec); err != nil {
 		return nil, err
 	}
+	if err := f.setExternalModel(spec); err != nil {
+		return nil, err
+	}
 	f.setLanes(spec)
 	spec.RankBy = ranking(spec.Targets, f.rankBy(spec))
 	if err := f.setInference(spec); err != nil {
@@ -307,6 +312,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Shape:              spec.Shape,
 		Inputs:             inputsOf(spec),
 		Encoder:            encoderOf(spec.Encoder),
+		ExternalModel:      externalModelOf(spec.ExternalModel),
 		Columns:            columnsOf(spec),
 		RankBy:             spec.RankBy,
 		Opens:              timeOf(spec.OpensMs),

@@ -101,6 +101,9 @@ func (f *File) allScales(spec *wire.ChallengeSpec) (scales []*wire.Scale, _ erro
 	if len(spec.Shape) > 1 || form.HasLargeRecords(spec) {
 		shared = pixelScale(slices.Concat(columns...))
 	}
+	if f.ExternalModel != nil {
+		shared = asInFile(form.RiskScale())
+	}
 	dictionary := form.Dictionary(spec)
 	if form.HasLargeRecords(spec) {
 		dictionary = []*wire.Column{{Name: form.FeatureName(spec, 0)}}

@@ -53,6 +53,9 @@ func (f *File) setSampling(spec *wire.ChallengeSpec) error {
 	if len(f.RareClasses) > 0 {
 		spec.ProofSample *= 2 // they get half, and the bound on all records rests on the other half
 	}
+	if f.ExternalModel != nil {
+		spec.ProofSample = uint32(AllRecords)
+	}
 	if f.ProofSample != nil {
 		spec.ProofSample = uint32(*f.ProofSample)
 	}

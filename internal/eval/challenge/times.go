@@ -52,7 +52,7 @@ func (f *File) HasFinal() bool {
 	if f.Final != nil {
 		return *f.Final
 	}
-	return f.Closes != nil
+	return f.Closes != nil && f.ExternalModel == nil
 }
 
 func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {

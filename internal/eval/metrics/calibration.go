@@ -16,11 +16,7 @@ const (
 // It is undefined if that does not settle, as when the risks do not vary, or separate the classes.
 // It is also if noise could account for much of their spread, since noise in a far bin makes a fit look sure.
 func calibrationSlope(t *table) (float64, slope) {
-	logOdds, fitted := make([]float64, len(t.columns)), make([]float64, len(t.columns))
-	for bin := range logOdds {
-		risk := min(max(t.risk(bin), leastRisk), 1-leastRisk)
-		logOdds[bin] = binning.Log(risk / (1 - risk))
-	}
+	logOdds, fitted := t.logOdds(), make([]float64, len(t.columns))
 	intercept, value := binning.Log(t.inRow(1)/t.inRow(0)), 0.0
 	for range newtonSteps {
 		var weight, first, second, miss, weightedMiss float64
@@ -50,6 +46,16 @@ func calibrationSlope(t *table) (float64, slope) {
 		}
 	}
 	return math.NaN(), func(int, int) float64 { return math.NaN() }
+}
+
+// logOdds returns those of each bin's risk.
+func (t *table) logOdds() []float64 {
+	logOdds := make([]float64, len(t.columns))
+	for bin := range logOdds {
+		risk := min(max(t.risk(bin), leastRisk), 1-leastRisk)
+		logOdds[bin] = binning.Log(risk / (1 - risk))
+	}
+	return logOdds
 }
 
 // logistic has the same bits on every machine, which [math.Exp] does not promise.

@@ -29,6 +29,7 @@ type Metric struct {
 	least     float64 // its least possible value
 	rooted    bool    // its formula gives its square
 	unbounded bool    // it has no greatest value, though it has no unit
+	mostNoise float64 // if it is not [MostNoise]
 	source    source
 	askedBy   func(*wire.Target) bool // nil if every target has it
 	formula   formula

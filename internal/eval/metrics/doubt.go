@@ -1,6 +1,9 @@
 package metrics
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // MostNoise is the greatest standard deviation that noise may give a figure which is shown.
 // mostNoiseShare is the same for an error, whose scale depends on the records, as a share of that scale.
@@ -43,7 +46,7 @@ func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
 
 // tolerating returns the doubt of a figure with this deviation, on the records of a table.
 func (m Metric) tolerating(t *table, value, deviation float64) doubt {
-	d := doubt{deviation: deviation, tolerated: MostNoise}
+	d := doubt{deviation: deviation, tolerated: cmp.Or(m.mostNoise, MostNoise)}
 	switch m.plain() {
 	case "brier", "log_loss", "cost", "mae", "rmse":
 		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.plain()])

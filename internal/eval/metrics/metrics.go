@@ -116,9 +116,15 @@ func classSamples(confusion, risks samples) map[source]samples {
 
 // compute returns the figures however wide their noise is, with the doubt in each. It clips each to its range, which only noise can take it out of.
 func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
-	m = Metrics{Intervals: make(map[string]Interval, len(All))}
-	for i := range All {
-		metric := &All[i]
+	m, doubts = computeEach(All, from)
+	m.addDetails(from)
+	return m, doubts
+}
+
+func computeEach(metrics []Metric, from map[source]samples) (m Metrics, doubts map[string]doubt) {
+	m = Metrics{Intervals: make(map[string]Interval, len(metrics))}
+	for i := range metrics {
+		metric := &metrics[i]
 		s, ok := from[metric.source]
 		if !ok || !metric.isAskedBy(s.seen.terms) || metric.isOverClasses(s.seen.terms) {
 			continue
@@ -162,7 +168,6 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 			m.addEnclosure(metric, s.seen)
 		}
 	}
-	m.addDetails(from)
 	return m, doubts
 }
 

@@ -43,6 +43,9 @@ type Model struct {
 // It refuses what the members would, in words for the team.
 func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 	m := &Model{Spec: spec, File: file}
+	if err := stepmodel.CheckExternal(spec, file, nil); err != nil {
+		return nil, err
+	}
 	if len(pairfile.Split(file)) > 1 {
 		return nil, errors.New("this file holds two models that were compared, and serves only to check that receipt; give each model's own file")
 	}

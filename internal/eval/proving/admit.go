@@ -83,7 +83,7 @@ func AdmitInteger(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 // ofSubmission compiles an integer model's file in the bins of one phase.
 func ofSubmission(within Limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, final bool) (*Model, error) {
 	layout, err := form.LayoutIn(spec, bins, final)
-	if err != nil {
+	if err := cmp.Or(stepmodel.CheckExternal(spec, file, bins), err); err != nil {
 		return nil, err
 	}
 	var stepped []*stepmodel.Model

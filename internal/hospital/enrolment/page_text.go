@@ -82,6 +82,10 @@ func (a agreement) fields() (l lines) {
 		given = append(given, fmt.Sprintf("%d numbers that the encoder %q makes of an image or a note", e.Width, e.Name))
 	}
 	l.add("Models are given: %s.", strings.Join(given, "; "))
+	if m := a.terms.ExternalModel; m != nil {
+		l.add("That is the risk from the model %s. Staff run it themselves, outside this software, which neither confines it nor checks it. No other model is scored. "+
+			"Run it on each patient apart from the others: the privacy budget does not hold if one patient can change another's risk.", form.DescribeExternal(m))
+	}
 	l.add("Their answers are compared with: %s.", quoted(target.Columns(a.terms.Targets)))
 	var groupings []string
 	for _, g := range a.terms.Groupings {

@@ -156,7 +156,7 @@ func TestGuides(t *testing.T) {
 		}
 	}
 	// tools/systemd/run.sh runs these, in a machine of their own.
-	g.checkAllRan("operations#As a service", "operations#As a service 2")
+	g.checkAllRan("operations#As a service", "operations#As a service 2", "validation#Rehearse", "validation#Get the score and the report") // the last two have a test of their own
 }
 
 // completeInBash presses Tab, with the script that the guide has installed and none of bash-completion's helpers.

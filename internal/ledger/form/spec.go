@@ -71,7 +71,7 @@ func CheckSpec(spec *wire.ChallengeSpec) error {
 	if err := identity.CheckName(spec.GetName()); err != nil {
 		return err
 	}
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkTargets, checkColumns, CheckBundles, checkGroupings, checkSettings, checkTimes, checkSample, checkCentred, CheckNoise, checkSums, checkInference, checkEncoder, checkDictionary, checkFinalBins} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkTargets, checkColumns, CheckBundles, checkGroupings, checkSettings, checkTimes, checkSample, checkCentred, CheckNoise, checkSums, checkInference, checkEncoder, checkExternalModel, checkDictionary, checkFinalBins} {
 		if err := check(spec); err != nil {
 			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
 		}

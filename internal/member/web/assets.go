@@ -88,14 +88,23 @@ func StandAlone() ([]byte, error) {
 		return nil, err
 	}
 	style, script, encode := mustRead("static/style.css"), mustRead("static/check.js"), base64.StdEncoding.EncodeToString
-	allow := func(content []byte) string { hash := sha256.Sum256(content); return "'sha256-" + encode(hash[:]) + "'" }
-	return fill("standalone", map[string]string{
-		"{{.Policy}}": fmt.Sprintf("default-src 'none'; style-src %s; script-src %s 'wasm-unsafe-eval'; worker-src blob:; base-uri 'none'; form-action 'none'", allow(style), allow(script)),
-		"{{.Style}}":  "<style>" + string(style) + "</style>",
-		"{{.Scripts}}": `<script type="text/plain" id="module">` + encode(module) + "</script>\n" +
+	return fill("standalone", map[string]any{
+		"Policy": fmt.Sprintf("default-src 'none'; style-src %s; script-src %s 'wasm-unsafe-eval'; worker-src blob:; base-uri 'none'; form-action 'none'", allow(style), allow(script)),
+		"Style":  inlineStyle(),
+		"Scripts": template.HTML(`<script type="text/plain" id="module">` + encode(module) + "</script>\n" +
 			`<script type="text/plain" id="worker">` + encode(worker) + "</script>\n" +
-			`<script type="module">` + string(script) + "</script>",
+			`<script type="module">` + string(script) + "</script>"),
 	}, "templates/standalone.html", "templates/parts/verifier.html"), nil
+}
+
+func inlineStyle() template.HTML {
+	return template.HTML("<style>" + string(mustRead("static/style.css")) + "</style>")
+}
+
+// allow names a style or a script that is part of a page, for the page's policy.
+func allow(content []byte) string {
+	hash := sha256.Sum256(content)
+	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
 }
 
 func standAloneFile() (*response, error) {

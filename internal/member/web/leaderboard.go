@@ -51,30 +51,7 @@ type row struct {
 	Others  []estimate
 }
 
-// estimate is a metric of one score.
-type estimate struct {
-	*metrics.Metric
-	Defined  bool
-	Value    float64
-	Interval *metrics.Interval
-	// Unbinned holds the figure of the same model without its bins.
-	Unbinned   *metrics.Interval
-	WhyMissing string
-}
-
-func estimateOf(m *metrics.Metrics, metric *metrics.Metric) estimate {
-	e := estimate{Metric: metric, WhyMissing: m.WhyMissing(metric.Name)}
-	if value := m.Named(metric.Name); value != nil {
-		e.Defined, e.Value = true, *value
-	}
-	if interval, ok := m.Intervals[metric.Name]; ok {
-		e.Interval = &interval
-	}
-	if ends, ok := m.Enclosures[metric.Name]; ok {
-		e.Unbinned = &ends
-	}
-	return e
-}
+type estimate = metrics.Estimate
 
 // whiskers draws estimates on one scale. One that has no interval gets nil.
 func whiskers(estimates []estimate) []*chart.Whisker {
@@ -195,7 +172,7 @@ func (l *leaderboard) fill(whole board.Whole) error {
 		if err != nil {
 			return err
 		}
-		ranking = append(ranking, estimateOf(&s.Metrics, l.Ranking))
+		ranking = append(ranking, s.Metrics.Estimate(l.Ranking))
 	}
 	for i, whisker := range whiskers(ranking) {
 		r := row{Ranked: scores[i], Ranking: ranking[i], Whisker: whisker}
@@ -203,7 +180,7 @@ func (l *leaderboard) fill(whole board.Whole) error {
 			r.Rank, r.Tied = r.TeamRank, r.TeamTied
 		}
 		for j := range l.Columns {
-			r.Others = append(r.Others, estimateOf(&r.Metrics, &l.Columns[j]))
+			r.Others = append(r.Others, r.Metrics.Estimate(&l.Columns[j]))
 		}
 		l.Rows = append(l.Rows, r)
 	}

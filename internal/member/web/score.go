@@ -50,7 +50,7 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	sc := found.Score
 	p := &scorePage{
 		Score: sc, Status: found, Of: c, CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
-		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
+		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProvedOf(sc),
 	}
 	base, err := c.base(v.view)
 	if err != nil {
@@ -79,11 +79,11 @@ func (p *scorePage) addFigures(label string) {
 	p.Baseline = sc.Baseline(c.RankBy)
 	p.Plots, p.FurtherPlots = plotsOf(sc.Scored())
 	for _, m := range c.headline() {
-		p.Headline = append(p.Headline, estimateOf(&sc.Metrics, &m))
+		p.Headline = append(p.Headline, sc.Metrics.Estimate(&m))
 	}
 	for _, m := range c.titled(metrics.Of(c.tables)) {
 		if !m.IsNew || sc.FiguresVersion > 1 {
-			p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
+			p.Estimates = append(p.Estimates, sc.Metrics.Estimate(&m))
 		}
 	}
 	p.Divisions = divisions(sc, p.Headline)
@@ -180,13 +180,13 @@ type subgroupRow struct {
 func divisions(s *score.Score, headline []estimate) (all []division) {
 	var ranking []estimate
 	for _, g := range s.Subgroups {
-		ranking = append(ranking, estimateOf(&g.Metrics, headline[0].Metric))
+		ranking = append(ranking, g.Metrics.Estimate(headline[0].Metric))
 	}
 	for i, whisker := range whiskers(ranking) {
 		g := s.Subgroups[i]
 		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker, Errata: g.Errata}
 		for _, e := range headline {
-			row.Estimates = append(row.Estimates, estimateOf(&g.Metrics, e.Metric))
+			row.Estimates = append(row.Estimates, g.Metrics.Estimate(e.Metric))
 		}
 		if i == 0 || g.Column != s.Subgroups[i-1].Column {
 			all = append(all, division{Column: g.Column})
@@ -211,7 +211,7 @@ func byClass(s *score.Score) (rows []classRow) {
 	for i, c := range s.Metrics.Classes {
 		row := classRow{Name: s.Classes[i], Records: sum(s.Matrix[i])}
 		for _, name := range []string{"sensitivity", "specificity", "ppv", "f1"} {
-			e := estimateOf(c.Figures(), metrics.Find(name))
+			e := c.Figures().Estimate(metrics.Find(name))
 			if s.Privacy.HasNoise() { // version 1 keeps no reason for a class
 				e.WhyMissing = metrics.TooNoisy
 			}

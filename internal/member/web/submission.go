@@ -49,7 +49,7 @@ func submissionOf(v *ledger.View, number uint64) (*submission, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Ranking = estimateOf(&s.Score.Metrics, metrics.Find(s.Spec.RankBy))
+	s.Ranking = s.Score.Metrics.Estimate(metrics.Find(s.Spec.RankBy))
 	return s, nil
 }
 

@@ -30,10 +30,7 @@ func plotsOf(tables metrics.Tables) (first, further []plot) {
 			first = append(first, plot{"Observed against predicted", chart.Observed(t.Observed, t.Heading()),
 				"Each dot is about a tenth of the records, and its bar spans the middle half of their true values. Below the diagonal, the model predicts too much."})
 		case curves != nil && len(tables) == 1:
-			if t.Figures.Sensitivity == nil || t.Figures.Specificity == nil {
-				curves.ROC.Dots = nil
-			}
-			first = append(first, riskPlots(curves)...)
+			first = append(first, riskPlots(curves, &t.Figures)...)
 		case curves != nil && t.Figures.AUROC != nil:
 			first = append(first, plot{"ROC curve: " + t.Name(), curves.ROC, "AUROC " + figure(*t.Figures.AUROC)})
 			further = append(further, plot{"Calibration: " + t.Name(), curves.Calibration, ""}, plot{"Decision curve: " + t.Name(), curves.Decision, ""})
@@ -42,7 +39,10 @@ func plotsOf(tables metrics.Tables) (first, further []plot) {
 	return first, further
 }
 
-func riskPlots(curves *chart.Curves) []plot {
+func riskPlots(curves *chart.Curves, figures *metrics.Metrics) []plot {
+	if figures.Sensitivity == nil || figures.Specificity == nil {
+		curves.ROC.Dots = nil
+	}
 	dot := ""
 	if curves.ROC.Dots != nil {
 		dot = " The dot is where the confusion matrix is taken."
@@ -77,7 +77,7 @@ func comparisons(tables metrics.Tables, rankBy string) (all []comparison) {
 		for _, t := range alike {
 			row := subgroupRow{Value: t.Name()}
 			for i := range c.Columns {
-				row.Estimates = append(row.Estimates, estimateOf(&t.Figures, &c.Columns[i]))
+				row.Estimates = append(row.Estimates, t.Figures.Estimate(&c.Columns[i]))
 			}
 			c.Rows, first = append(c.Rows, row), append(first, row.Estimates[0])
 		}

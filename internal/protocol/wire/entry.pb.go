@@ -230,7 +230,7 @@ func (x Encoder_Pooling) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Encoder_Pooling.Descriptor instead.
 func (Encoder_Pooling) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19, 0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Loss_Rule int32
@@ -288,7 +288,7 @@ func (x Loss_Rule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Loss_Rule.Descriptor instead.
 func (Loss_Rule) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24, 0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Signed is the envelope of every entry, report and share.
@@ -2047,14 +2047,15 @@ type ChallengeSpec struct {
 	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	Organiser     []byte                 `protobuf:"bytes,4,opt,name=organiser,proto3" json:"organiser,omitempty"`
-	Contact       string                 `protobuf:"bytes,120,opt,name=contact,proto3" json:"contact,omitempty"`                               // whom to ask about it
-	Features      []string               `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`                               // column names, in the order that models get them
-	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"`                             // of one record; empty for a table
-	Columns       []*Column              `protobuf:"bytes,130,rep,name=columns,proto3" json:"columns,omitempty"`                               // of those features that have one, in their order
-	Inputs        []*Input               `protobuf:"bytes,4700,rep,name=inputs,proto3" json:"inputs,omitempty"`                                // if a patient is a bundle of these, and of any features
-	Encoder       *Encoder               `protobuf:"bytes,4200,opt,name=encoder,proto3" json:"encoder,omitempty"`                              // if the last features are its embedding
-	Targets       []*Target              `protobuf:"bytes,190,rep,name=targets,proto3" json:"targets,omitempty"`                               // in the order of a model's outputs
-	MinHospitals  uint32                 `protobuf:"varint,10,opt,name=min_hospitals,json=minHospitals,proto3" json:"min_hospitals,omitempty"` // K
+	Contact       string                 `protobuf:"bytes,120,opt,name=contact,proto3" json:"contact,omitempty"`                                   // whom to ask about it
+	Features      []string               `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`                                   // column names, in the order that models get them
+	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"`                                 // of one record; empty for a table
+	Columns       []*Column              `protobuf:"bytes,130,rep,name=columns,proto3" json:"columns,omitempty"`                                   // of those features that have one, in their order
+	Inputs        []*Input               `protobuf:"bytes,4700,rep,name=inputs,proto3" json:"inputs,omitempty"`                                    // if a patient is a bundle of these, and of any features
+	Encoder       *Encoder               `protobuf:"bytes,4200,opt,name=encoder,proto3" json:"encoder,omitempty"`                                  // if the last features are its embedding
+	ExternalModel *ExternalModel         `protobuf:"bytes,3500,opt,name=external_model,json=externalModel,proto3" json:"external_model,omitempty"` // if the only feature is its risk
+	Targets       []*Target              `protobuf:"bytes,190,rep,name=targets,proto3" json:"targets,omitempty"`                                   // in the order of a model's outputs
+	MinHospitals  uint32                 `protobuf:"varint,10,opt,name=min_hospitals,json=minHospitals,proto3" json:"min_hospitals,omitempty"`     // K
 	Lanes         uint32                 `protobuf:"varint,12,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	PerRecord     bool                   `protobuf:"varint,13,opt,name=per_record,json=perRecord,proto3" json:"per_record,omitempty"` // a lane for each record
 	SilenceMs     uint32                 `protobuf:"varint,14,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
@@ -2187,6 +2188,13 @@ func (x *ChallengeSpec) GetInputs() []*Input {
 func (x *ChallengeSpec) GetEncoder() *Encoder {
 	if x != nil {
 		return x.Encoder
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetExternalModel() *ExternalModel {
+	if x != nil {
+		return x.ExternalModel
 	}
 	return nil
 }
@@ -2408,6 +2416,92 @@ func (x *ChallengeSpec) GetSameRecordsAs() string {
 	return ""
 }
 
+// ExternalModel is one that each hospital runs by itself, to enrol its risks. Nothing checks that a hospital ran what these name.
+type ExternalModel struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version          string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sha256           []byte                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`                                             // of its container or its file
+	ExtractionSha256 []byte                 `protobuf:"bytes,4,opt,name=extraction_sha256,json=extractionSha256,proto3" json:"extraction_sha256,omitempty"` // of any script that extracts the records
+	// These are its bins.
+	Edges         []float32 `protobuf:"fixed32,5,rep,packed,name=edges,proto3" json:"edges,omitempty"`
+	Risks         []float32 `protobuf:"fixed32,6,rep,packed,name=risks,proto3" json:"risks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExternalModel) Reset() {
+	*x = ExternalModel{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExternalModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExternalModel) ProtoMessage() {}
+
+func (x *ExternalModel) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExternalModel.ProtoReflect.Descriptor instead.
+func (*ExternalModel) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ExternalModel) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExternalModel) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *ExternalModel) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *ExternalModel) GetExtractionSha256() []byte {
+	if x != nil {
+		return x.ExtractionSha256
+	}
+	return nil
+}
+
+func (x *ExternalModel) GetEdges() []float32 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
+func (x *ExternalModel) GetRisks() []float32 {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
+}
+
 // Encoder is a frozen network that turns a note or an image into an embedding, of length 1. Hospitals enrol those, and teams' models read them.
 type Encoder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2425,7 +2519,7 @@ type Encoder struct {
 
 func (x *Encoder) Reset() {
 	*x = Encoder{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2531,7 @@ func (x *Encoder) String() string {
 func (*Encoder) ProtoMessage() {}
 
 func (x *Encoder) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2544,7 @@ func (x *Encoder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Encoder.ProtoReflect.Descriptor instead.
 func (*Encoder) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Encoder) GetName() string {
@@ -2519,7 +2613,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2625,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2638,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Input) GetName() string {
@@ -2619,7 +2713,7 @@ type Mask struct {
 
 func (x *Mask) Reset() {
 	*x = Mask{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2725,7 @@ func (x *Mask) String() string {
 func (*Mask) ProtoMessage() {}
 
 func (x *Mask) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2738,7 @@ func (x *Mask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mask.ProtoReflect.Descriptor instead.
 func (*Mask) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Mask) GetInput() string {
@@ -2700,7 +2794,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2806,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2819,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Region) GetName() string {
@@ -2780,7 +2874,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2886,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2899,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Target) GetLabel() string {
@@ -2949,7 +3043,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3055,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3068,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Loss) GetRule() Loss_Rule {
@@ -3030,7 +3124,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3136,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3149,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -3128,7 +3222,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3234,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3247,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -3198,7 +3292,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3304,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3317,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Column) GetName() string {
@@ -3273,7 +3367,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3379,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3392,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -3335,7 +3429,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3441,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3454,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Sample) GetName() string {
@@ -3402,7 +3496,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3508,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3521,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -3461,7 +3555,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3567,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3580,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -3507,7 +3601,7 @@ type RestoreNote struct {
 
 func (x *RestoreNote) Reset() {
 	*x = RestoreNote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3613,7 @@ func (x *RestoreNote) String() string {
 func (*RestoreNote) ProtoMessage() {}
 
 func (x *RestoreNote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3626,7 @@ func (x *RestoreNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreNote.ProtoReflect.Descriptor instead.
 func (*RestoreNote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreNote) GetHeight() uint64 {
@@ -3560,7 +3654,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3666,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3679,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -3613,7 +3707,7 @@ type Shortlist struct {
 
 func (x *Shortlist) Reset() {
 	*x = Shortlist{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3719,7 @@ func (x *Shortlist) String() string {
 func (*Shortlist) ProtoMessage() {}
 
 func (x *Shortlist) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3732,7 @@ func (x *Shortlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortlist.ProtoReflect.Descriptor instead.
 func (*Shortlist) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Shortlist) GetChallenge() string {
@@ -3671,7 +3765,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3777,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3790,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -3772,7 +3866,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3878,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3891,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -3874,7 +3968,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3980,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3993,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -3930,7 +4024,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4036,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4049,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -4004,7 +4098,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4110,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4123,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -4060,7 +4154,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4166,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4179,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -4142,7 +4236,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4248,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4261,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CoinAnswer) GetRoot() []byte {
@@ -4239,7 +4333,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4345,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4358,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -4306,7 +4400,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4412,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4425,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -4362,7 +4456,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4468,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4481,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -4443,7 +4537,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4549,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4562,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -4508,7 +4602,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4614,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4627,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -4597,7 +4691,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4703,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4716,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Carried) GetOutcomes() [][]byte {
@@ -4657,7 +4751,7 @@ type Merits struct {
 
 func (x *Merits) Reset() {
 	*x = Merits{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4763,7 @@ func (x *Merits) String() string {
 func (*Merits) ProtoMessage() {}
 
 func (x *Merits) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4776,7 @@ func (x *Merits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merits.ProtoReflect.Descriptor instead.
 func (*Merits) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Merits) GetNewest() uint64 {
@@ -4716,7 +4810,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4822,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4835,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -4816,7 +4910,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4922,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4935,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4905,7 +4999,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5011,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5024,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4965,7 +5059,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5071,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5084,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -5027,7 +5121,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5133,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5146,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -5098,7 +5192,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5204,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5217,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -5185,7 +5279,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5291,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5210,7 +5304,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -5236,7 +5330,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5342,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5355,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Open) GetChallenge() string {
@@ -5294,7 +5388,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5400,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5413,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -5412,7 +5506,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5518,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5437,7 +5531,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -5501,7 +5595,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5607,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5620,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Consent) GetPanel() string {
@@ -5565,7 +5659,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5671,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5684,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5663,7 +5757,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5769,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5688,7 +5782,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5805,7 +5899,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5817,7 +5911,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5830,7 +5924,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5860,7 +5954,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +5966,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5885,7 +5979,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5976,7 +6070,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6082,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6095,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Attachment) GetCoinProof() []byte {
@@ -6033,7 +6127,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6045,7 +6139,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[65]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6058,7 +6152,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{65}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -6115,7 +6209,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[66]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6127,7 +6221,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[66]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6140,7 +6234,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{66}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -6300,7 +6394,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x80\f\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xc6\f\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -6311,7 +6405,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05shape\x18\x06 \x03(\rR\x05shape\x120\n" +
 	"\acolumns\x18\x82\x01 \x03(\v2\x15.tallyboard.v1.ColumnR\acolumns\x12-\n" +
 	"\x06inputs\x18\xdc$ \x03(\v2\x14.tallyboard.v1.InputR\x06inputs\x121\n" +
-	"\aencoder\x18\xe8  \x01(\v2\x16.tallyboard.v1.EncoderR\aencoder\x120\n" +
+	"\aencoder\x18\xe8  \x01(\v2\x16.tallyboard.v1.EncoderR\aencoder\x12D\n" +
+	"\x0eexternal_model\x18\xac\x1b \x01(\v2\x1c.tallyboard.v1.ExternalModelR\rexternalModel\x120\n" +
 	"\atargets\x18\xbe\x01 \x03(\v2\x15.tallyboard.v1.TargetR\atargets\x12#\n" +
 	"\rmin_hospitals\x18\n" +
 	" \x01(\rR\fminHospitals\x12\x14\n" +
@@ -6347,7 +6442,14 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bno_board\x18\xb5\x15 \x01(\bR\anoBoard\x12$\n" +
 	"\rcentred_round\x18\xf4! \x01(\bR\fcentredRound\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa7\x02\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xae\x01\n" +
+	"\rExternalModel\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x16\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12+\n" +
+	"\x11extraction_sha256\x18\x04 \x01(\fR\x10extractionSha256\x12\x14\n" +
+	"\x05edges\x18\x05 \x03(\x02R\x05edges\x12\x14\n" +
+	"\x05risks\x18\x06 \x03(\x02R\x05risks\"\xa7\x02\n" +
 	"\aEncoder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +
@@ -6734,7 +6836,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6760,54 +6862,55 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Statement)(nil),        // 21: tallyboard.v1.Statement
 	(*Vote)(nil),             // 22: tallyboard.v1.Vote
 	(*ChallengeSpec)(nil),    // 23: tallyboard.v1.ChallengeSpec
-	(*Encoder)(nil),          // 24: tallyboard.v1.Encoder
-	(*Input)(nil),            // 25: tallyboard.v1.Input
-	(*Mask)(nil),             // 26: tallyboard.v1.Mask
-	(*Region)(nil),           // 27: tallyboard.v1.Region
-	(*Target)(nil),           // 28: tallyboard.v1.Target
-	(*Loss)(nil),             // 29: tallyboard.v1.Loss
-	(*Noise)(nil),            // 30: tallyboard.v1.Noise
-	(*Scale)(nil),            // 31: tallyboard.v1.Scale
-	(*Column)(nil),           // 32: tallyboard.v1.Column
-	(*Grouping)(nil),         // 33: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 34: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 35: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 36: tallyboard.v1.Tick
-	(*RestoreNote)(nil),      // 37: tallyboard.v1.RestoreNote
-	(*Choose)(nil),           // 38: tallyboard.v1.Choose
-	(*Shortlist)(nil),        // 39: tallyboard.v1.Shortlist
-	(*Dealing)(nil),          // 40: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 41: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 42: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 43: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 44: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 45: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 46: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 47: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 48: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 49: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 50: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 51: tallyboard.v1.Decryption
-	(*Carried)(nil),          // 52: tallyboard.v1.Carried
-	(*Merits)(nil),           // 53: tallyboard.v1.Merits
-	(*Enrol)(nil),            // 54: tallyboard.v1.Enrol
-	(*Working)(nil),          // 55: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 56: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 57: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 58: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 59: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 60: tallyboard.v1.Redemption
-	(*Open)(nil),             // 61: tallyboard.v1.Open
-	(*Submission)(nil),       // 62: tallyboard.v1.Submission
-	(*Bins)(nil),             // 63: tallyboard.v1.Bins
-	(*Consent)(nil),          // 64: tallyboard.v1.Consent
-	(*Policy)(nil),           // 65: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 66: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 67: tallyboard.v1.Stop
-	(*Report)(nil),           // 68: tallyboard.v1.Report
-	(*Attachment)(nil),       // 69: tallyboard.v1.Attachment
-	(*Share)(nil),            // 70: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 71: tallyboard.v1.ShareSet
+	(*ExternalModel)(nil),    // 24: tallyboard.v1.ExternalModel
+	(*Encoder)(nil),          // 25: tallyboard.v1.Encoder
+	(*Input)(nil),            // 26: tallyboard.v1.Input
+	(*Mask)(nil),             // 27: tallyboard.v1.Mask
+	(*Region)(nil),           // 28: tallyboard.v1.Region
+	(*Target)(nil),           // 29: tallyboard.v1.Target
+	(*Loss)(nil),             // 30: tallyboard.v1.Loss
+	(*Noise)(nil),            // 31: tallyboard.v1.Noise
+	(*Scale)(nil),            // 32: tallyboard.v1.Scale
+	(*Column)(nil),           // 33: tallyboard.v1.Column
+	(*Grouping)(nil),         // 34: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 35: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 36: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 37: tallyboard.v1.Tick
+	(*RestoreNote)(nil),      // 38: tallyboard.v1.RestoreNote
+	(*Choose)(nil),           // 39: tallyboard.v1.Choose
+	(*Shortlist)(nil),        // 40: tallyboard.v1.Shortlist
+	(*Dealing)(nil),          // 41: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 42: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 43: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 44: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 45: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 46: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 47: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 48: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 49: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 50: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 51: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 52: tallyboard.v1.Decryption
+	(*Carried)(nil),          // 53: tallyboard.v1.Carried
+	(*Merits)(nil),           // 54: tallyboard.v1.Merits
+	(*Enrol)(nil),            // 55: tallyboard.v1.Enrol
+	(*Working)(nil),          // 56: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 57: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 58: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 59: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 60: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 61: tallyboard.v1.Redemption
+	(*Open)(nil),             // 62: tallyboard.v1.Open
+	(*Submission)(nil),       // 63: tallyboard.v1.Submission
+	(*Bins)(nil),             // 64: tallyboard.v1.Bins
+	(*Consent)(nil),          // 65: tallyboard.v1.Consent
+	(*Policy)(nil),           // 66: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 67: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 68: tallyboard.v1.Stop
+	(*Report)(nil),           // 69: tallyboard.v1.Report
+	(*Attachment)(nil),       // 70: tallyboard.v1.Attachment
+	(*Share)(nil),            // 71: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 72: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6818,29 +6921,29 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	10, // 5: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	13, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
 	13, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	40, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	41, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	54, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	55, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	57, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	58, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	59, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	41, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	42, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	55, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	56, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	58, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	59, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	60, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	5,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	61, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	64, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	66, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	67, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	62, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	65, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	67, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	68, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	20, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	16, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	36, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	35, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	38, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	39, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
-	56, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	48, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	37, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	36, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	39, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	40, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
+	57, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	49, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	5,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	37, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	53, // 30: tallyboard.v1.Entry.merits:type_name -> tallyboard.v1.Merits
+	38, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	54, // 30: tallyboard.v1.Entry.merits:type_name -> tallyboard.v1.Merits
 	12, // 31: tallyboard.v1.Entry.skip:type_name -> tallyboard.v1.Subject
 	14, // 32: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
 	6,  // 33: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
@@ -6853,48 +6956,49 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	0,  // 40: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
 	21, // 41: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
 	21, // 42: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	32, // 43: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	25, // 44: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	24, // 45: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
-	28, // 46: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 47: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	31, // 48: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	34, // 49: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	33, // 50: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	30, // 51: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	3,  // 52: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
-	27, // 53: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	31, // 54: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	29, // 55: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	26, // 56: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	4,  // 57: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	42, // 58: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	49, // 59: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	49, // 60: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	51, // 61: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	50, // 62: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	5,  // 63: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	5,  // 64: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	43, // 65: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	5,  // 66: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	5,  // 67: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	52, // 68: tallyboard.v1.Decryption.carried:type_name -> tallyboard.v1.Carried
-	64, // 69: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	6,  // 70: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	6,  // 71: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	6,  // 72: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	63, // 73: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	63, // 74: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	63, // 75: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
-	65, // 76: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 77: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	47, // 78: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	5,  // 79: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	33, // 43: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	26, // 44: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	25, // 45: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
+	24, // 46: tallyboard.v1.ChallengeSpec.external_model:type_name -> tallyboard.v1.ExternalModel
+	29, // 47: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 48: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	32, // 49: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	35, // 50: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	34, // 51: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	31, // 52: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	3,  // 53: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
+	28, // 54: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	32, // 55: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	30, // 56: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	27, // 57: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	4,  // 58: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	43, // 59: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	50, // 60: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	50, // 61: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	52, // 62: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	51, // 63: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	5,  // 64: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	5,  // 65: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	44, // 66: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	5,  // 67: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	5,  // 68: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	53, // 69: tallyboard.v1.Decryption.carried:type_name -> tallyboard.v1.Carried
+	65, // 70: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	6,  // 71: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	6,  // 72: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	6,  // 73: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	64, // 74: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	64, // 75: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	64, // 76: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
+	66, // 77: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 78: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	48, // 79: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 80: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6941,11 +7045,11 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[35].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[36].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[54].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[55].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6955,7 +7059,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

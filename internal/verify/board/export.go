@@ -167,12 +167,12 @@ func (b *Board) header(shown []metrics.Metric) []string {
 
 // cells returns a score's line, from the team on.
 func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []string {
-	cells := []string{text(s.Team), text(s.Title)}
+	cells := []string{TextCell(s.Team), TextCell(s.Title)}
 	for _, m := range shown {
 		cells = append(cells, figureCells(&s.Metrics, m.Name)...)
 	}
 	cells = append(cells, unlessZero(s.TeamRank), strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
-		s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), text(strings.Join(s.Hospitals, " ")),
+		s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), TextCell(strings.Join(s.Hospitals, " ")),
 		strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10),
 		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), s.NotRanked, unlessZero(s.Rescores), unlessZero(rescoredAs))
 	for _, name := range hidden(shown) {
@@ -192,7 +192,7 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 	for _, g := range s.Subgroups {
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 	}
-	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), optional(s.RankedAs()))
+	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), NumberCell(s.RankedAs()))
 	cells = append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
 	cells = append(cells, unlessZero(s.Tied[0]), unlessZero(s.Tied[1]), unlessZero(s.TeamTied[0]), unlessZero(s.TeamTied[1]))
 	cells = append(cells, figureCells(&s.Metrics, "calibration_slope")...)
@@ -211,7 +211,7 @@ func unlessZero[N int | uint64](number N) string {
 }
 
 func figureCells(m *metrics.Metrics, name string) []string {
-	return append([]string{optional(m.Named(name))}, endCells(m.Intervals, name)...)
+	return append([]string{NumberCell(m.Named(name))}, endCells(m.Intervals, name)...)
 }
 
 func endCells(intervals map[string]metrics.Interval, name string) []string {
@@ -221,7 +221,8 @@ func endCells(intervals map[string]metrics.Interval, name string) []string {
 	return []string{"", ""}
 }
 
-func optional(value *float64) string {
+// NumberCell is empty for nil.
+func NumberCell(value *float64) string {
 	if value == nil {
 		return ""
 	}
@@ -229,7 +230,7 @@ func optional(value *float64) string {
 }
 
 func figureHeader(name string) []string {
-	name = text(name)
+	name = TextCell(name)
 	return []string{name, name + " (low)", name + " (high)"}
 }
 
@@ -261,10 +262,10 @@ func number(value float64) string { return strconv.FormatFloat(value, 'f', -1, 6
 // plainMarks begin no formula, and no quoted cell.
 const plainMarks = "[(#<_*~!?/&:."
 
-// text keeps a spreadsheet from running someone's words as a formula, with an apostrophe before
+// TextCell keeps a spreadsheet from running someone's words as a formula, with an apostrophe before
 // anything but a letter, a digit or a plain mark. It does the same after each semicolon, where spreadsheets in
 // much of Europe start a new cell. The ledger allows no tab or line break in a name or a title.
-func text(words string) string {
+func TextCell(words string) string {
 	parts := strings.Split(words, ";")
 	for i, part := range parts {
 		if first, size := utf8.DecodeRuneInString(strings.TrimLeft(part, " ")); size > 0 && !unicode.In(first, unicode.Letter, unicode.Digit) && !strings.ContainsRune(plainMarks, first) {

@@ -93,10 +93,11 @@ func (c *check) inference() (string, error) {
 		claim = fmt.Sprintf("that its counts are the totals of results to which it had committed, and that those are the integer model's on a sample of at least one record in %d, drawn by the members' coin", sampling.Stride)
 	}
 	quorumsWord := "a quorum of members vouched for each hospital's proof " + claim + ". "
+	const ranElsewhere, ofRisks = "running the model is not proved, since each hospital did that by itself. ", "that its counts are those of the risks that it enrolled"
 	switch err := cmp.Or(c.inferences.err, cmp.Or(c.inferences.flaws...)); {
 	case err != nil:
 		return "", err
-	case c.lacksInference():
+	case c.lacksInference() && c.spec.ExternalModel == nil:
 		return "", ErrWithoutInference
 	case (c.Tally.Proof == nil) != (c.Tally.Sampling == nil):
 		return "", errors.New("the tally says in one place that inference is proved, and in another that it is not")
@@ -112,6 +113,10 @@ func (c *check) inference() (string, error) {
 		return "", errors.New("the challenge requires proofs of inference, and this score has none")
 	case c.Tally.Proof == nil:
 		return "not proved for this score, so the hospitals' word is taken that they ran the model", nil
+	case c.spec.ExternalModel != nil && (c.short || c.withoutInference.Load()):
+		return ranElsewhere + "A quorum of members vouched for each one's proof " + ofRisks + ", which this receipt leaves out", nil
+	case c.spec.ExternalModel != nil:
+		return ranElsewhere + "Each one's proof " + ofRisks + " was checked here", nil
 	case c.short:
 		return quorumsWord + "A short receipt does not hold those proofs", nil
 	case c.withoutInference.Load():

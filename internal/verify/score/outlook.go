@@ -36,6 +36,8 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	switch {
 	case spec.Inference == wire.Inference_INFERENCE_OFF:
 		return Outlook{Misreported: 1, Words: "Inference is not proved, so a hospital could report any counts that are possible."}
+	case spec.ExternalModel != nil:
+		return Outlook{Misreported: 1, Words: externalWords(spec.ExternalModel)}
 	case sample == 0 || sample >= records || spec.NoBoard:
 		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report." + EncoderWords(spec)}
 	}

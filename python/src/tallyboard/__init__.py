@@ -45,6 +45,7 @@ final = _default.final
 integer_model = _default.integer_model
 join = _default.join
 leaderboard = _default.leaderboard
+report = _default.report
 sample = _default.sample
 submit = _default.submit
 verify = _default.verify
@@ -88,6 +89,7 @@ __all__ = [
     "integer_model",
     "join",
     "leaderboard",
+    "report",
     "sample",
     "submit",
     "to_onnx",

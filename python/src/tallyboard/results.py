@@ -283,10 +283,13 @@ class Proof:
     words: str
     encoder: str | None = None
     """The frozen encoder whose embeddings the model read. No proof covers its work."""
+    external_model: str | None = None
+    """The model that each hospital ran by itself. No proof covers that, so the extent is "none"."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        return cls(raw["extent"], raw["records"], raw["misreported_at_most"], raw["words"], raw.get("encoder"))
+        unproved = raw.get("encoder"), raw.get("external_model")
+        return cls(raw["extent"], raw["records"], raw["misreported_at_most"], raw["words"], *unproved)
 
 
 @dataclass(frozen=True, eq=False)

@@ -88,6 +88,14 @@ func (c *Chart) line(style, label string, points ...point) {
 	c.Lines = append(c.Lines, Line{style, label, strings.Join(pairs, " ")})
 }
 
+// AddInterval adds a dot with its interval, as far as those are on the chart.
+func (c *Chart) AddInterval(x, y float64, ends [2]float64) {
+	if y >= c.low {
+		label := fmt.Sprintf("At %.3g%%: %.4f, from %.4f to %.4f", 100*x, y, ends[0], ends[1])
+		c.Dots = append(c.Dots, Dot{c.x(x), c.y(y), c.y(max(ends[0], c.low)), c.y(min(ends[1], c.high)), label, "small"})
+	}
+}
+
 // Span is a value and its interval.
 type Span struct{ Low, Value, High float64 }
 

@@ -59,5 +59,5 @@ Handing the converter to the check as a function would take them off the count, 
 | Caches and rates | Those we read already rest on `golang-lru` and `x/time/rate`, or hold locks that measurements chose. |
 | A score in the terminal, on a page and in Python | They take their figures from one place, and differ in layout. |
 
-`deadcode` finds 17 functions that no program reaches, nearly all for tests or for work under way. A comparison of all functions by shape, whatever their names, found no pair that shares over 20 lines.
+`deadcode` finds 17 functions that no program reaches, nearly all for tests or for work under way. A comparison of all functions by shape, whatever their names, found no pair that shares much over 20 lines.
 We read the command line and the pages only in part, `eval/records` only by its outline, and not the client, the links or the members' services.

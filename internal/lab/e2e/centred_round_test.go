@@ -24,12 +24,15 @@ type centredFinal struct {
 	models map[string]*model // by team
 }
 
-func startCentredFinal(t *testing.T, patience string) *centredFinal {
+func startCentredFinal(t *testing.T, patience string, changes ...func(*task)) *centredFinal {
 	const finalists = 8
 	closes, k := time.Now().Add(time.Hour), newTask("sepsis", 6).withDefaults()
 	seal(k.file, finalists, closes)
 	k.file.CentredRound, k.file.Noise.Withdrawals = true, 2
 	k.file.Silence, k.file.Stall, k.file.FinalPatience = "2s", "4s", patience
+	for _, change := range changes {
+		change(k)
+	}
 	c := &centredFinal{startRogues(t, setup{tasks: []*task{k}}), closes, map[string]*model{}}
 	teams := slices.Clone(c.Teams)
 	for len(teams) < finalists {

@@ -19,6 +19,7 @@ import (
 
 // This times a sealed final. It is off because it is a long run that wants an idle machine: run make time-final. See journal/2027-01-10-a-sealed-final.md.
 var timedModels = flag.String("timed-final", "", "also time a sealed final of 100 models: mixed, or forests")
+var timedCentred = flag.Bool("timed-centred", false, "give that final its centred round")
 
 // The mixed models are those of the rush.
 var modelsToTime = map[string]string{
@@ -39,6 +40,7 @@ func TestTimeASealedFinal(t *testing.T) {
 	closes, k := time.Now().Add(time.Hour), &task{file: lt.Must(world.Challenge(0))}
 	seal(k.file, finalists, closes)
 	k.file.Bins, k.file.Lanes, k.file.RankBy, k.file.Noise.Withdrawals = nil, nil, "", 10
+	k.file.CentredRound = *timedCentred
 	for h := range hospitals {
 		k.sets = append(k.sets, world.TestSet(0, h))
 	}
@@ -72,7 +74,7 @@ func TestTimeASealedFinal(t *testing.T) {
 		cpu[role] += usage.CPU
 	}
 	t.Logf("%d finalists were ranked and checked %.1f s after the close, with %d MB of receipts; CPU: %v; %s", len(b.Scores), took.Seconds(), bytes/1e6, cpu, c.peakMemory())
-	if len(b.Scores) != finalists || len(b.Groups[0].Hospitals) != hospitals {
+	if len(b.Scores) != finalists || len(b.Groups[0].Hospitals) != hospitals || (*timedCentred && b.Centred.RankedWith != "sums") {
 		t.Errorf("the final has %d scores, over %v", len(b.Scores), b.Groups[0].Hospitals)
 	}
 }

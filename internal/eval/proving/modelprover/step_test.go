@@ -1,6 +1,7 @@
 package modelprover_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/inferenceprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
@@ -235,21 +237,30 @@ func TestAStepsReportAnswersOnlyItsOwnQuestion(t *testing.T) {
 	}
 }
 
+// BenchmarkStep gives each stage's time as a share of its estimate, by which a hospital's time slots go. Run it with -cpu 1.
 func BenchmarkStep(b *testing.B) {
-	for _, size := range [][2]int{{100, 2857}, {1000, 2857}, {100, 50_000}} {
+	for _, size := range [][2]int{{5, 300}, {100, 300}, {100, 2857}, {1000, 2857}, {100, 50_000}} {
 		r := newFirstRound(b, size[1], size[0], 1, func(*wire.ChallengeSpec) {})
 		for _, kind := range []wire.Step_Kind{wire.Step_KIND_LENGTHS, wire.Step_KIND_SUMS} {
 			b.Run(fmt.Sprint(size, kind), func(b *testing.B) {
 				f := r.step(kind, 14)
-				var sent proving.Sent
+				sent, _ := r.answer(b, f, nil, stepCheat{}) // which also makes the tables
+				work := must(modelprover.WorkOf(sent.Model, size[1], f.Tally.Sampling))
 				for b.Loop() {
-					sent, _ = r.answer(b, f, nil, stepCheat{})
+					began := time.Now()
+					results := must(must(r.ForStep(b.Context(), f, sent.Model, r.bins, 1)).Commit(b.Context(), f, sent.Model, 1))
+					b.ReportMetric(float64(time.Since(began))/float64(work.Commit.Total()+work.Evaluation), "commit")
+					must(results.ProveIn(func(stage inferenceprover.Stage, run func(context.Context, int) error) error {
+						began := time.Now()
+						err := run(b.Context(), 1)
+						b.ReportMetric(float64(time.Since(began))/float64(work.Stages[stage].Total()), fmt.Sprint("stage-", stage))
+						return err
+					}, coin.Value{}, [32]byte{}))
 				}
 				began := time.Now()
 				sent.Model = must(proving.StepModel(f))
 				must(0, check([]proving.Sent{sent})[0])
 				b.ReportMetric(time.Since(began).Seconds(), "s-to-check")
-				b.ReportMetric(must(modelprover.WorkOf(sent.Model, size[1], f.Tally.Sampling)).Total().Seconds(), "s-estimated")
 				b.ReportMetric(float64(proto.Size(sent.Report))/1000, "kB")
 			})
 		}

@@ -117,10 +117,11 @@ func foldingWork(l *inference.Layout, assigning time.Duration) Step {
 		perWord = 160
 	}
 	places, sampled := l.Records*l.Tables(), l.Chunks*l.Run
+	furtherHits := sampled * (l.Tables() - 1) // each sampled place is linked in every table
 	return Step{
 		Serial: 300*time.Microsecond + inference.Each(len(m.Program.Wires), 20) + inference.Each(l.Chunks, 6000+inference.Each(min(words, partWords), perWord)) +
-			inference.Each(sampled, 300+inference.Each(len(m.Terms), 12)) + inference.Each(places, 16) + inference.Each(l.PageSize+l.JointCounts(), 100),
+			inference.Each(sampled, 300+inference.Each(len(m.Terms), 12)) + inference.Each(places, 16) + inference.Each(furtherHits, 40) + inference.Each(l.PageSize+l.JointCounts(), 100),
 		Parallel: inference.Each(l.Chunks, inference.Each(max(words-partWords, 0), perWord)) + inference.Each(l.Length(), 25) + inference.Each((l.Chunks-savedChunks(l))*l.Run, assigning) +
-			inference.Each(sampled, 500+inference.Each(len(m.Terms), 30)+inference.Each(m.Paths, 14)+inference.Each(len(m.Kept), 4)) + inference.Each(places, 20) + inference.Each(l.Records, inference.Each(l.Packs(), 4)),
+			inference.Each(sampled, 500+inference.Each(len(m.Terms), 30)+inference.Each(m.Paths, 14)+inference.Each(len(m.Kept), 4)) + inference.Each(places, 20) + inference.Each(furtherHits, 15) + inference.Each(l.Records, inference.Each(l.Packs(), 4)),
 	}
 }

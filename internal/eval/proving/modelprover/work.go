@@ -33,8 +33,8 @@ func (w Work) Total() time.Duration { return w.On(1) }
 const (
 	// perCount is for each record in each table.
 	perCount = 5 * time.Nanosecond
-	// perDerivedBin is for each record and finalist of a step of a centred round.
-	perDerivedBin = 60 * time.Nanosecond
+	// These are for each record and finalist of a step of a centred round, and for each of its tables.
+	perDerivedBin, perDerivedTable = 60 * time.Nanosecond, 60 * time.Microsecond
 	// An integer model's cost allows too little for loading records of over fittedFeatures. Each ten more take perTenFeatures beyond it.
 	fittedFeatures, perTenFeatures = 32, 14 * time.Nanosecond
 	// checkedInANanosecond is how many features pass through their checksum in that time.
@@ -50,8 +50,9 @@ func workOf(m *proving.Model, records int, sampling *wire.Sampling, accelerated 
 	work, err := inferenceprover.WorkOf(m.Circuit, records, form.Strides(sampling), m.Assigning(), accelerated)
 	n := time.Duration(records)
 	work.Commit.Serial += n * time.Duration(len(m.Program.Outcomes)) * perCount
-	if m.Losses != nil { // a step's commitment begins with its enrolment
-		work.Commit.Serial += n * time.Duration(m.Program.Features) * perDerivedBin
+	if m.Losses != nil { // a step's commitment begins with its enrolment, and its folding weighs every cell
+		work.Stages[inferenceprover.Folding].Serial += time.Duration(len(m.Program.Outcomes)) * perDerivedTable
+		work.Commit.Serial += n*time.Duration(m.Program.Features)*perDerivedBin + time.Duration(len(m.Program.Outcomes))*perDerivedTable
 	}
 	loading := time.Duration(max(m.Program.Features-fittedFeatures, 0)) * perTenFeatures / 10
 	loading += time.Duration(m.Program.Features) / checkedInANanosecond

@@ -2,11 +2,20 @@ package proving
 
 import (
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit/circuittest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/centred"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A cheat who picks a class has no other freedom than the bit that names the greater spread: the slacks follow from those.
@@ -61,4 +70,38 @@ func TestAStepsCircuitAllowsARecordOnlyItsOwnClass(t *testing.T) {
 	if len(seen) < centred.Classes-2 {
 		t.Errorf("only %d classes were tried", len(seen))
 	}
+}
+
+// The rules cannot build a circuit, so [form.StepFits] goes by simple limits. At each of those, a report must still fit.
+func TestEveryStepThatFitsHasRoomInAReport(t *testing.T) {
+	largest := 0
+	for _, bins := range []uint32{2, 32, target.MaxLoneBins} {
+		spec := &wire.ChallengeSpec{
+			Features: []string{"x"}, Scales: []*wire.Scale{{High: 1}}, RareClasses: []uint32{1}, RarePerMille: 1, Noise: &wire.Noise{Budget: 1e9, Withdrawals: 100},
+			Targets: []*wire.Target{{Classes: []string{"0", "1"}, Bins: bins, Loss: &wire.Loss{Rule: wire.Loss_RULE_BRIER, Steps: loss.MinSteps}}},
+		}
+		finalist := &wire.Tally{Submission: &wire.Signed{Payload: wire.Encode(&wire.Submission{Bins: binningtest.Fixed(spec.Targets)})}}
+		mostFinalists := sort.Search(2000, func(k int) bool { return k > 2 && !form.StepFits(spec, k+1, []uint64{1, 1}) })
+		for _, finalists := range []int{2, 100, mostFinalists} {
+			records := sort.Search(1<<25, func(n int) bool { return !form.StepFits(spec, finalists, []uint64{uint64(n + 1), 1}) })
+			for _, kind := range []wire.Step_Kind{wire.Step_KIND_LENGTHS, wire.Step_KIND_SUMS} {
+				f := &form.Form{Spec: spec, Enrolment: &wire.Enrolment{Records: uint64(records)}, Finalists: slices.Repeat([]*wire.Tally{finalist}, finalists)}
+				f.Tally = &wire.Tally{Step: &wire.Step{Kind: kind, Finalists: make([]uint64, finalists)}, NoiseWidth: 1 << 20, Proof: form.StepProof(f.Finalists), ReportFormat: version.Reports.Newest()}
+				size, pages := must(must(StepModel(f)).Circuit.Size(records, exact, inference.Padded)), must(form.Schema(spec).Paginate(records))
+				bytes := size.Bytes + finalists*(pages.CommitmentSize()+8) + must(must(f.Statement()).ReportSize()) + otherBytes
+				largest = max(largest, bytes)
+				if bytes > wire.MaxReportBytes {
+					t.Errorf("%v for %d finalists in %d bins, on %d records, takes %d bytes", kind, finalists, bins, records, bytes)
+				}
+			}
+		}
+	}
+	t.Log("the largest report takes", largest)
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -70,7 +70,7 @@ func (d *delivery) plan() parcel {
 	if !goesWhole && d.code != nil && d.code.Suits(len(report)) && reached >= d.code.Needed() {
 		var roots []byte
 		if inFragments {
-			roots = rootsOf(report)
+			roots = rootsOf(report, wire.SlotBytes)
 		}
 		if d.coded.Take("", len(report)+len(roots)) == 0 {
 			d.dispersal = d.newDispersal(roots)
@@ -79,16 +79,18 @@ func (d *delivery) plan() parcel {
 	}
 	p.request = &wire.Request{Is: p.request.Is}
 	if inCopies {
-		p.request.Roots = rootsOf(report)
+		p.request.Roots = rootsOf(report, wire.SlotBytes)
+	} else if min(crowded, starved) > faulty && !d.isSparing { // such members make every line seem narrow
+		p.request.Roots = rootsOf(report, min(fragments.CrowdedWholeBytes/members, wire.SlotBytes))
 	}
 	p.trial = d.newTrial(len(report)+len(p.request.Roots), within)
 	return p
 }
 
-// rootsOf returns as many of a report's roots as fit beside it in one slot, since members have far less room for long requests.
-func rootsOf(blob []byte) []byte {
+// rootsOf returns as many of a report's roots as fit beside it in so many bytes. Members have far less room for requests of over one slot.
+func rootsOf(blob []byte, room int) []byte {
 	const requestOverhead = 32 // more bytes than a request adds
-	most := wire.SlotBytes - requestOverhead - len(blob)
+	most := room - requestOverhead - len(blob)
 	if most < len(blob)/4 {
 		return nil
 	}

@@ -191,3 +191,22 @@ func TestWholeCopiesMayTakeLongerOnlyIfAnHonestMemberIsStarved(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdSendsRootsToStarvedMembersWithinItsBytes(t *testing.T) {
+	const members = 12
+	report := wire.Encode(&wire.Signed{Payload: wire.Encode(&wire.Report{Proved: make([]byte, 30_000)})})
+	for starved, want := range map[int]bool{3: false, 4: true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := broadcasterTo(t, slices.Repeat([]call{acknowledge}, members)...)
+			b.present().code, b.coded = fragments.CodeFor(members), fair.NewRates(1e6, 1e6)
+			for i, r := range b.present().routes {
+				r.stream.(*pipe).answers <- &wire.Answers{Credit: testCredit, Crowded: true, Starved: i < starved}
+			}
+			synctest.Wait()
+			d := &delivery{exchange: b.newExchange(t.Context(), 1, &wire.Request{Is: &wire.Request_Report{Report: report}}, nil)}
+			if first := d.plan().request; (first.Roots != nil) != want || first.GetReport() == nil || members*len(wire.Encode(first)) > fragments.CrowdedWholeBytes {
+				t.Errorf("with %d starved, it sends %d bytes of the report, and %d of roots", starved, len(first.GetReport()), len(first.Roots))
+			}
+		})
+	}
+}

@@ -41,7 +41,8 @@ func newBasis(d *opening.Domain) *group.Basis {
 	_ = parallel.New(context.Background(), runtime.GOMAXPROCS(0)).Each(d.K/2, func(j int) {
 		// Horner's rule, for the four classes of powers at once. Its factor is small.
 		x, parts := int64(j+1), make([]group.Point, 5*d.M)
-		for i := d.K - 4; i >= 0; i -= 4 {
+		copy(parts, g[(d.K-4)*d.M:])
+		for i := d.K - 8; i >= 0; i -= 4 {
 			group.VarTimeSmallCombine(parts[:4*d.M], []int64{x * x * x * x, 1}, [][]group.Point{parts, g[i*d.M:]})
 		}
 		// The fifth column has the odd powers at x·root, which alone need a long factor.

@@ -79,7 +79,7 @@ func BenchmarkTables(b *testing.B) {
 	b.Run("subsets", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			NewBasis(points).Prepare()
+			SubsetSums([][]uint64{{0}}, NewBasis(points))
 		}
 	})
 	b.Run("blocks", func(b *testing.B) {

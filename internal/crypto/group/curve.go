@@ -115,48 +115,35 @@ func (v *affine) take(p *affine, cond int) {
 
 // toAffine prepares public points.
 func toAffine(points []*Point) []affine {
-	out := make([]affine, len(points))
-	for i, p := range normalised(points) {
-		out[i].set(p.get())
+	out, copies := make([]affine, len(points)), make([]Point, len(points))
+	for i, p := range points {
+		copies[i] = *p
+	}
+	VarTimeNormalise(copies)
+	for i := range out {
+		out[i].set(copies[i].get())
 	}
 	return out
 }
 
-// VarTimeNormalise changes how public points are held, and not what they are. That saves an inversion
+// VarTimeNormalise gives public points a z of 1, for one inversion in all, and does not change what they are. That saves an inversion
 // in each later multiplication that has one of them. Decoded points have no need of it.
 func VarTimeNormalise(points []Point) {
-	for i, p := range normalised(pointers(points)) {
-		points[i] = *p
-	}
-}
-
-// normalised returns the same public points with z = 1, for one inversion in all. Decoded points
-// have that already, and cost nothing.
-func normalised(points []*Point) []*Point {
-	var scaled []int
-	for i, p := range points {
-		if p.get().z != *feOne {
-			scaled = append(scaled, i)
+	var scaled []*extended
+	product := *feOne
+	for i := range points {
+		if p := points[i].get(); p.z != *feOne {
+			p.t, scaled = product, append(scaled, p) // parked here until the second pass
+			product.Multiply(&product, &p.z)
 		}
 	}
-	if len(scaled) == 0 {
-		return points
+	if len(scaled) > 0 {
+		product.Invert(&product)
 	}
-	points = slices.Clone(points)
-	fresh, product := make([]Point, len(scaled)), *feOne
-	for k, i := range scaled {
-		fresh[k].e.z = product // parked here until the second pass
-		product.Multiply(&product, &points[i].e.z)
-	}
-	product.Invert(&product)
-	for k, i := range slices.Backward(scaled) {
-		p, q := &points[i].e, &fresh[k].e
-		q.z.Multiply(&product, &q.z)
+	for _, p := range slices.Backward(scaled) {
+		p.t.Multiply(&product, &p.t)
 		product.Multiply(&product, &p.z)
-		q.x.Multiply(&p.x, &q.z)
-		q.y.Multiply(&p.y, &q.z)
-		q.t.Multiply(&p.t, &q.z)
-		q.z, fresh[k].isSet, points[i] = *feOne, true, &fresh[k]
+		p.t.Multiply(p.x.Multiply(&p.x, &p.t), p.y.Multiply(&p.y, &p.t))
+		p.z = *feOne
 	}
-	return points
 }

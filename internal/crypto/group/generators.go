@@ -58,5 +58,7 @@ func (g *Generators) Basis(n int) *Basis {
 
 // FixedPoint is [HashToPoint] for a generator that has only a label.
 func FixedPoint(label string) *Point {
-	return normalised([]*Point{HashToPoint(label, nil)})[0]
+	p := []Point{*HashToPoint(label, nil)}
+	VarTimeNormalise(p)
+	return &p[0]
 }

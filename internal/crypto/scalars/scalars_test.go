@@ -214,3 +214,18 @@ func TestIntegersAgreeWithTheLibrary(t *testing.T) {
 		}
 	}
 }
+
+func TestTotalOfAddsTheEntriesOfASubset(t *testing.T) {
+	v := append(Random(130), slices.Repeat([]Scalar{*Minus(One())}, 62)...)
+	for _, subset := range [][]uint64{{0, 0, 0}, {1, 1 << 63, 5}, {1<<64 - 1, 1<<64 - 1, 1<<64 - 1}} {
+		var want Scalar
+		for k := range v {
+			if subset[k/64]>>(k%64)&1 == 1 {
+				want.Add(&want, &v[k])
+			}
+		}
+		if TotalOf(v, subset).Equal(&want) != 1 {
+			t.Errorf("the subset %x has another sum", subset)
+		}
+	}
+}

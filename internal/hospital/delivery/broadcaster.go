@@ -72,7 +72,7 @@ func NewBroadcaster(s *site.Site, wholeReports *bool, change RequestSwap) *Broad
 // Recall stops every request that has not left this machine. Those whose senders still wait are sent again, so cancel the others first.
 func (b *Broadcaster) Recall() {
 	for _, r := range b.present().routes {
-		r.recall()
+		r.drop(nil)
 	}
 }
 
@@ -372,7 +372,7 @@ func (d *delivery) review() {
 	}
 	for member, stream := range d.holders {
 		if stream.Err() == nil && !askAgain {
-			d.routes[member].probe()
+			d.routes[member].beat() // which ends the stream if the member has lost power since it answered
 			continue
 		}
 		delete(d.holders, member)

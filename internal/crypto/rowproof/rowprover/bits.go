@@ -1,12 +1,6 @@
 package rowprover
 
-import (
-	"encoding/binary"
-	"math/bits"
-
-	"github.com/tallyboard/tallyboard/internal/crypto/group"
-	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
-)
+import "github.com/tallyboard/tallyboard/internal/crypto/rowproof"
 
 // The bits are the counts, so nothing here branches on one or uses one as an index.
 
@@ -45,40 +39,6 @@ func spread(l *rowproof.Layout, counts []uint64) (byRow, byColumn []bitVector) {
 		}
 	}
 	return byRow, byColumn
-}
-
-// summands are scalars as plain integers, which can be added under a mask and
-// reduced once at the end.
-type summands [][4]uint64
-
-func newSummands(scalars []group.Scalar) summands {
-	s := make(summands, len(scalars))
-	for k := range s {
-		b := scalars[k].Bytes()
-		for limb := range s[k] {
-			s[k][limb] = binary.LittleEndian.Uint64(b[8*limb:])
-		}
-	}
-	return s
-}
-
-// sum adds up the scalars whose bit in v is 1.
-func (s summands) sum(v bitVector) *group.Scalar {
-	var s0, s1, s2, s3, s4, carry uint64
-	for k := range uint(len(s)) {
-		mask := -(v[k/64] >> (k % 64) & 1)
-		a0, a1, a2, a3 := s[k][0]&mask, s[k][1]&mask, s[k][2]&mask, s[k][3]&mask
-		s0, carry = bits.Add64(s0, a0, 0)
-		s1, carry = bits.Add64(s1, a1, carry)
-		s2, carry = bits.Add64(s2, a2, carry)
-		s3, carry = bits.Add64(s3, a3, carry)
-		s4 += carry
-	}
-	var wide [64]byte
-	for limb, value := range [...]uint64{s0, s1, s2, s3, s4} {
-		binary.LittleEndian.PutUint64(wide[8*limb:], value)
-	}
-	return group.ScalarFromUniform(&wide)
 }
 
 // digits returns the bits of a count within the bound, in constant time.

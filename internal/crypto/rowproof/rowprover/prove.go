@@ -143,14 +143,13 @@ func (p *prover) coefficients(c *rowproof.Challenges) []byte {
 		ysTotal.Add(&ysTotal, ys[k].Multiply(&c.Y[k], &p.s[k]))
 		q[0].MultiplyAdd(&ys[k], &p.s[k], &q[0])
 	}
-	ySummands, ysSummands := newSummands(c.Y), newSummands(ys)
 	reciprocal := reciprocals(len(q))
 	differing := make(bitVector, len(p.b[0]))
 	for i := 1; i < len(q); i++ {
-		set := ysSummands.sum(p.b[i])
+		set := scalars.TotalOf(ys, p.b[i])
 		q[i].Add(&q[i], set.Subtract(set.Add(set, set), &ysTotal))
 		for k := 1; k < i; k++ {
-			term := ySummands.sum(differing.xor(p.b[i], p.b[k])) // X_ik
+			term := scalars.TotalOf(c.Y, differing.xor(p.b[i], p.b[k])) // X_ik
 			term.Multiply(term, &reciprocal[i-k])
 			q[i].Subtract(&q[i], term)
 			q[k].Add(&q[k], term)
@@ -171,10 +170,9 @@ func reciprocals(n int) []group.Scalar {
 
 // respond returns f, β and ρ, or what stands for them.
 func (p *prover) respond(c *rowproof.Challenges, openings []rowproof.Opening) []byte {
-	u := newSummands(c.U)
 	f := make([]group.Scalar, len(p.s))
 	for k := range f {
-		f[k].Add(&p.s[k], u.sum(p.byColumn[k]))
+		f[k].Add(&p.s[k], scalars.TotalOf(c.U, p.byColumn[k]))
 	}
 	rho := p.rStar
 	for j := range openings {

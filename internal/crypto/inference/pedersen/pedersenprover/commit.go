@@ -15,9 +15,15 @@ const ScalarBits = 253
 // CommitValues returns a commitment to each value.
 func CommitValues(values, blinders []group.Scalar) []group.Point {
 	points := make([]group.Point, len(values))
-	group.AddTableMults(points, values, tableG())
-	group.AddTableMults(points, blinders, tableH())
-	return points
+	AddValues(points, values)
+	return Blind(points, blinders)
+}
+
+// CommitProducts is [CommitValues] on U.
+func CommitProducts(values, blinders []group.Scalar) []group.Point {
+	points := make([]group.Point, len(values))
+	group.AddTableMults(points, values, tableU())
+	return Blind(points, blinders)
 }
 
 // Sparse returns the generators for vectors of so many bits, of which at most one is set in each of the spans.
@@ -99,8 +105,7 @@ func commitPlanes(planes [][]uint64, blinders []group.Scalar) []group.Point {
 			points[k].Add(&points[k], &points[k]).Add(&points[k], &plane)
 		}
 	}
-	group.AddTableMults(points, blinders, tableH())
-	return points
+	return Blind(points, blinders)
 }
 
 func words(bits int) int { return (bits + 63) / 64 }
@@ -122,12 +127,4 @@ func planes(vector []scalars.Limbs, bits int) [][]uint64 {
 		}
 	}
 	return out
-}
-
-// CommitProducts is [CommitValues] on U.
-func CommitProducts(values, blinders []group.Scalar) []group.Point {
-	points := make([]group.Point, len(values))
-	group.AddTableMults(points, values, tableU())
-	group.AddTableMults(points, blinders, tableH())
-	return points
 }

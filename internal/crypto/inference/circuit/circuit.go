@@ -162,7 +162,10 @@ func Total(wires ...Wire) (s Sum) {
 }
 
 // Plus returns s + k·w. Like append, it may use the memory of s.
-func (s Sum) Plus(k int64, w Wire) Sum {
+func (s Sum) Plus(k int64, w Wire) Sum { return *s.Add(k, w) }
+
+// Add is [Sum.Plus] in place, which is several times as quick in a forest's long loops.
+func (s *Sum) Add(k int64, w Wire) *Sum {
 	if k != 0 {
 		s.Linear = append(s.Linear, Term{w, k})
 	}

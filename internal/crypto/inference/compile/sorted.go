@@ -136,7 +136,9 @@ func (c *compiler) addToBlocks(rs *rankings, levels [][]split, before int) {
 		for _, s := range level {
 			r, p := rs.of[before+s.node], int(rs.rank[before+s.node])
 			b, weight := &r.totals[p/r.size], placeWeights[p%r.size]
-			b.left, b.right, b.turns = b.left.Plus(1, s.left), b.right.Plus(1, s.right), b.turns.Plus(weight, s.right).Plus(-weight, s.left)
+			b.left.Add(1, s.left)
+			b.right.Add(1, s.right)
+			b.turns.Add(weight, s.right).Add(-weight, s.left)
 		}
 		rs.unnamed += len(level)
 	}
@@ -206,7 +208,8 @@ func (c *compiler) addRanking(r *ranking) {
 		sides := [blockSides]circuit.Sum{straysSide: strays, turnsSide: r.totals[b].turns}
 		sides[fromSide].Linear, sides[toSide].Linear = make(circuit.Form, 0, r.size), make(circuit.Form, 0, r.size)
 		for j, e := range w.place.wires {
-			sides[fromSide], sides[toSide] = sides[fromSide].Plus(r.ends[b*r.size+j]+1, e), sides[toSide].Plus(r.ends[b*r.size+j+1], e)
+			sides[fromSide].Add(r.ends[b*r.size+j]+1, e)
+			sides[toSide].Add(r.ends[b*r.size+j+1], e)
 		}
 		for n, side := range sides {
 			wire := circuit.Wire(len(c.Wires))

@@ -261,3 +261,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-judges-read](2027-01-10-the-judges-read.md) | an independent reading of the tests that changed with epochs and the default terms, and the strictness that it gave back |
 | [a-model-that-hospitals-run](2027-01-10-a-model-that-hospitals-run.md) | why the terms fix an external model's one submission, which bins suit a validation, and how its report is made |
 | [no-deviation-between-sites](2027-01-10-no-deviation-between-sites.md) | what a sum of squares tells of one site, and why no report has it |
+| [a-national-deadline](2027-01-10-a-national-deadline.md) | 250 hospitals, 100 members and the rush on many machines, and what held the readers' memory |

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,9 +32,14 @@ func decryptionOf(c *lt.Consortium, number uint64, counts map[int]uint64) *wire.
 		d.Counts[place] = count
 	}
 	if t.Carries {
-		d.Carried = &wire.Carried{Sum: []byte("made up")}
+		d.Carried = carriedOf(len(t.Seal.GetCohort()), 0)
 	}
 	return d
+}
+
+func carriedOf(hospitals int, variant byte) *wire.Carried {
+	ciphertext := bytes.Repeat([]byte{variant}, 64)
+	return &wire.Carried{Sum: ciphertext, Outcomes: slices.Repeat([][]byte{wire.Hash(nil)}, hospitals), SpareNoise: slices.Repeat([][]byte{ciphertext}, hospitals)}
 }
 
 func publishAs(c *lt.Consortium, number uint64, counts map[int]uint64) {
@@ -52,7 +58,7 @@ func publishLengths(c *lt.Consortium, t *wire.Tally, records map[int]uint64) {
 // afterFirstRound has seven hospitals of 1,000 records, and six finalists with equal losses.
 func afterFirstRound() (*lt.Consortium, []uint64) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 6, 0, 0)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(7, 1000), 6, 0, 0)
 	countReports(c, firstSeats(7), finalists...)
 	for _, number := range finalists {
 		publishAs(c, number, nil)
@@ -63,7 +69,7 @@ func afterFirstRound() (*lt.Consortium, []uint64) {
 // wantSteps returns the last. Each is sealed, but for those that are dropped and one that is collecting.
 func wantSteps(t *testing.T, c *lt.Consortium, kinds ...wire.Step_Kind) *wire.Tally {
 	t.Helper()
-	steps := c.Round("sepsis").Steps
+	steps := roundOf(c).Steps
 	if got := lists.Map(steps, func(t *wire.Tally) wire.Step_Kind { return t.Step.Kind }); !slices.Equal(got, kinds) {
 		t.Fatalf("the steps are %v, and not %v", got, kinds)
 	}
@@ -75,7 +81,7 @@ func wantSteps(t *testing.T, c *lt.Consortium, kinds ...wire.Step_Kind) *wire.Ta
 
 func wantSpent(t *testing.T, c *lt.Consortium, percent uint64) {
 	t.Helper()
-	account, budget := lt.Must(c.View().Account("sepsis/test")), c.Round("sepsis").Spec.Noise.Budget
+	account, budget := lt.Must(c.View().Account("sepsis/test")), roundOf(c).Spec.Noise.Budget
 	if 100*account.Spent > percent*budget || 100*account.Spent < (percent-1)*budget || account.Reserved != 0 {
 		t.Errorf("the account is %v, and not %d%% of %d", account, percent, budget)
 	}
@@ -84,7 +90,7 @@ func wantSpent(t *testing.T, c *lt.Consortium, percent uint64) {
 
 func TestACentredRoundKeepsAllButTheFarWorseAndSpendsTheWholeBudget(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 7, 1, 1)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(7, 1000), 7, 1, 1)
 	countReports(c, firstSeats(7), finalists...)
 	// The median is 7,300,000 and the lower quartile 7,150,000, so the limit is 8,200,000. The last two, with no proof and no bins, have no say.
 	for i, loss := range []uint64{7_000_000, 8_200_001, 7_100_000, 8_200_000, 7_200_000, 7_300_000, 7_400_000, 0, 0} {
@@ -110,12 +116,12 @@ func TestACentredRoundKeepsAllButTheFarWorseAndSpendsTheWholeBudget(t *testing.T
 	// Once they are sealed, nothing brings the spare.
 	revokeParty(c, "h0")
 	runFor(c, 200_000)
-	if c.Round("sepsis").HasEnded() {
+	if roundOf(c).HasEnded() {
 		t.Error("the round has ended before its sums are decrypted")
 	}
 	publishAs(c, sums.Number, nil)
 	wantSteps(t, c, lengthsStep, sumsStep)
-	if agenda := lt.Must(c.View().Agenda()); !c.Round("sepsis").HasEnded() || len(agenda.Collecting)+len(agenda.Decrypting)+len(agenda.Owing) > 0 || lt.Must(c.View().Board("sepsis/final")).Rows != 9 {
+	if agenda := lt.Must(c.View().Agenda()); !roundOf(c).HasEnded() || len(agenda.Collecting)+len(agenda.Decrypting)+len(agenda.Owing) > 0 || lt.Must(c.View().Board("sepsis/final")).Rows != 9 {
 		t.Errorf("the round has not ended, or its board has other rows than the finalists'; the agenda is %v", agenda)
 	}
 	wantSpent(t, c, 100)
@@ -164,7 +170,7 @@ func TestTheSpareTakesThePlaceOfAStepThatAHospitalDoesNotFinish(t *testing.T) {
 
 func TestACentredRoundHasTheCohortOfItsFirstRound(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(7, 1000), 5, 0, 0)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(7, 1000), 5, 0, 0)
 	countReports(c, firstSeats(5), finalists...)
 	runFor(c, 70_000)
 	countReports(c, firstSeats(5), finalists...) // with wider noise
@@ -185,13 +191,13 @@ func TestACentredRoundHasTheCohortOfItsFirstRound(t *testing.T) {
 func TestAFinalWithFewProvedFinalistsGivesThemTheWholeBudget(t *testing.T) {
 	for _, field := range [][3]int{{1, 0, 0}, {4, 0, 0}, {4, 3, 0}, {4, 0, 1}, {5, 3, 2}} {
 		c := lt.New(4)
-		spec := c.CentredSpec("sepsis")
-		finalists := c.BeginFinal(spec, equalSets(5, 1000), field[0], field[1], field[2])
+		spec := centredSpec(c, "sepsis")
+		finalists := beginFinal(c, spec, equalSets(5, 1000), field[0], field[1], field[2])
 		countReports(c, firstSeats(5), finalists...)
 		for _, number := range finalists {
 			publishAs(c, number, nil)
 		}
-		if c.Round("sepsis") != nil || c.Tally(finalists[0]).Carries {
+		if roundOf(c) != nil || c.Tally(finalists[0]).Carries {
 			t.Errorf("%v get a centred round", field)
 		}
 		wantWholeBudget(t, c, spec, finalists, 5)
@@ -201,7 +207,7 @@ func TestAFinalWithFewProvedFinalistsGivesThemTheWholeBudget(t *testing.T) {
 
 func TestIfTooFewFinalistsAreLeftToCentreTheSpareRanksThem(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0, 0)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(5, 1000), 5, 0, 0)
 	c.Pass(lt.SetAsideMotion(c.Tally(finalists[4]).Id, wire.Grounds_GROUNDS_OVERRUN))
 	countReports(c, firstSeats(5), finalists[:4]...)
 	for _, number := range finalists[:4] {
@@ -213,7 +219,7 @@ func TestIfTooFewFinalistsAreLeftToCentreTheSpareRanksThem(t *testing.T) {
 
 func TestAPostponedFinalistNeitherHoldsNorJoinsACentredRound(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 6, 0, 0)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(5, 1000), 6, 0, 0)
 	countReports(c, firstSeats(5), finalists[:5]...)
 	runFor(c, 70_000, "h0", "h1", "h2", "h3", "h4") // each runs out of time on the last
 	for _, number := range finalists[:5] {
@@ -235,23 +241,29 @@ func TestAPostponedFinalistNeitherHoldsNorJoinsACentredRound(t *testing.T) {
 
 func TestNobodyCanSetAStepAsideOrChangeWhatAFinalistCarries(t *testing.T) {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0, 0)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(5, 1000), 5, 0, 0)
 	countReports(c, firstSeats(5), finalists...)
 	vouch := func(member uint32, carried *wire.Carried) {
 		d := decryptionOf(c, finalists[0], nil)
 		d.Carried = carried
 		c.Block(c.Vouch(member, &wire.Vouch{Decryptions: []*wire.Decryption{d}}))
 	}
-	honest := &wire.Carried{Sum: []byte("the cohort's")}
-	vouch(0, &wire.Carried{Sum: []byte("one hospital's")})
-	vouch(1, nil)
+	honest, longSum, longHash, longNoise := carriedOf(5, 0), carriedOf(5, 0), carriedOf(5, 0), carriedOf(5, 0)
+	longSum.Sum, longHash.Outcomes[4], longNoise.SpareNoise[4] = make([]byte, 65), make([]byte, 33), make([]byte, 65)
+	for _, misshapen := range []*wire.Carried{nil, {}, carriedOf(6, 0), longSum, longHash, longNoise} {
+		vouch(1, misshapen)
+	}
+	if progress := lt.Must(c.View().Progress(finalists[0])); len(progress.Claims) > 0 {
+		t.Fatalf("the ledger has taken %v", progress.Claims)
+	}
+	vouch(0, carriedOf(5, 1))
 	vouch(2, honest)
 	vouch(3, honest)
 	if c.Tally(finalists[0]).Result != nil {
 		t.Fatal("members who differ on what is carried have made a quorum")
 	}
 	vouch(1, honest)
-	if carried := c.Tally(finalists[0]).Result.GetCarried(); string(carried.GetSum()) != "the cohort's" {
+	if carried := c.Tally(finalists[0]).Result.GetCarried(); !bytes.Equal(carried.GetSum(), honest.Sum) {
 		t.Fatalf("it carries %v", carried)
 	}
 	for _, number := range finalists[1:] {
@@ -275,7 +287,7 @@ func TestAfterARecoveryThatMayHaveLostBlocksNeitherSumsNorSpareAreSealed(t *test
 	for reached := range 6 {
 		for _, mayHaveLost := range []bool{false, true} {
 			c := lt.New(4)
-			finalists := c.BeginFinal(c.CentredSpec("sepsis"), equalSets(5, 1000), 5, 0, 0)
+			finalists := beginFinal(c, centredSpec(c, "sepsis"), equalSets(5, 1000), 5, 0, 0)
 			countReports(c, firstSeats(5), finalists...)
 			goOn := func() {
 				agenda := lt.Must(c.View().Agenda())
@@ -289,13 +301,13 @@ func TestAfterARecoveryThatMayHaveLostBlocksNeitherSumsNorSpareAreSealed(t *test
 			for range reached {
 				goOn()
 			}
-			wasSealed := c.Round("sepsis").Last() != nil
+			wasSealed := roundOf(c).Last() != nil
 			recoverLedger(c, mayHaveLost)
 			for range 6 {
 				goOn()
 			}
 			runFor(c, 70_000)
-			if round := c.Round("sepsis"); !round.HasEnded() || (round.Last() != nil) != (wasSealed || !mayHaveLost) || form.IsSpare(round.Last()) {
+			if round := roundOf(c); !round.HasEnded() || (round.Last() != nil) != (wasSealed || !mayHaveLost) || form.IsSpare(round.Last()) {
 				t.Errorf("after %d stages and a recovery that may have lost blocks (%v), the steps are %v", reached, mayHaveLost, round.Steps)
 			}
 			wantCleanAudit(t, c)
@@ -307,9 +319,9 @@ func TestAfterARecoveryThatMayHaveLostBlocksNeitherSumsNorSpareAreSealed(t *test
 func TestTheAuditAgreesWithTheRulesOnDrawnCentredRounds(t *testing.T) {
 	for seed := range uint64(12) {
 		random, c := rand.New(rand.NewPCG(seed, 3400)), lt.New(4)
-		spec, hospitals := c.CentredSpec("sepsis"), 5+random.IntN(4)
+		spec, hospitals := centredSpec(c, "sepsis"), 5+random.IntN(4)
 		spec.Noise.Budget, spec.Targets[0].Loss.Parts = 1e8+random.Uint64N(2e9), 1+random.Uint32N(19)
-		finalists, spread := c.BeginFinal(spec, equalSets(hospitals, 1000), 5+random.IntN(10), random.IntN(3), random.IntN(2)), uint64(1e4)<<random.IntN(8)
+		finalists, spread := beginFinal(c, spec, equalSets(hospitals, 1000), 5+random.IntN(10), random.IntN(3), random.IntN(2)), uint64(1e4)<<random.IntN(8)
 		countReports(c, firstSeats(uint32(hospitals)), finalists...)
 		for _, number := range finalists {
 			publishAs(c, number, map[int]uint64{lossPlace: random.Uint64N(spread) << (random.IntN(5) / 4 * 4)})
@@ -325,10 +337,71 @@ func TestTheAuditAgreesWithTheRulesOnDrawnCentredRounds(t *testing.T) {
 		} else {
 			runFor(c, 70_000)
 		}
-		if account := lt.Must(c.View().Account("sepsis/test")); c.Round("sepsis").Last() == nil || account.Spent > spec.Noise.Budget {
+		if account := lt.Must(c.View().Account("sepsis/test")); roundOf(c).Last() == nil || account.Spent > spec.Noise.Budget {
 			t.Errorf("seed %d: the round has no last step, or has spent %d of %d", seed, account.Spent, spec.Noise.Budget)
 		}
 		wantCleanAudit(t, c)
+	}
+}
+
+// Hospitals report or not, lie and are revoked, finalists are set aside, members change and the ledger is recovered, in a drawn order.
+func TestWhateverHappensACentredRoundEndsWithinItsBudget(t *testing.T) {
+	seeds, ends := uint64(150), map[string]int{}
+	if testing.Short() {
+		seeds = 12
+	}
+	for seed := range seeds {
+		random, c := rand.New(rand.NewPCG(seed, 3401)), lt.New(4)
+		spec, hospitals := centredSpec(c, "sepsis"), uint32(5+random.IntN(4))
+		spec.SilenceMs, spec.StallMs, spec.FinalPatienceMs = 2000, 4000, 4000
+		finalists := beginFinal(c, spec, equalSets(int(hospitals), 1000), 5+random.IntN(3), random.IntN(2), random.IntN(2))
+		agenda, seat := func() *wire.Agenda { return lt.Must(c.View().Agenda()) }, func() uint32 { return random.Uint32N(hospitals) }
+		goOn := func(missOneIn int) {
+			for _, number := range agenda().Decrypting {
+				if random.IntN(missOneIn) > 0 {
+					publishAs(c, number, map[int]uint64{0: random.Uint64N(1 << 22)})
+				}
+			}
+			for _, number := range agenda().Collecting {
+				if random.IntN(missOneIn) > 0 {
+					countReports(c, slices.DeleteFunc(firstSeats(hospitals), func(uint32) bool { return random.IntN(3*missOneIn) == 0 }), number)
+				}
+			}
+		}
+		for range 16 {
+			switch collecting := agenda().Collecting; random.IntN(40) {
+			case 0:
+				c.Block(renouncing(c, lt.HospitalName(seat())))
+			case 1, 2:
+				motion := lt.SetAsideMotion(c.Tally(finalists[random.IntN(len(finalists))]).Id, wire.Grounds_GROUNDS_OVERRUN)
+				c.Block(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, motion) })...)
+			case 3, 4:
+				recoverLedger(c, random.IntN(2) == 0)
+			case 5:
+				c.Change(&wire.Change{Roster: c.Roster().Epoch, Threshold: c.Roster().Threshold})
+			case 6, 7:
+				if len(collecting) > 0 {
+					c.Block(c.Vouches(c.Quorum(), &wire.Vouch{FalseReports: []*wire.ReportRef{lt.MadeUp(collecting[0], seat(), "false")}})...)
+				}
+			case 8, 9, 10, 11, 12:
+				runFor(c, 8000, lists.Map(firstSeats(seat()+1), lt.HospitalName)...)
+			default:
+				goOn(8)
+			}
+		}
+		for range 10 {
+			goOn(1 << 30)
+		}
+		round, account := roundOf(c), lt.Must(c.View().Account("sepsis/test"))
+		lasts := lists.Count(round.Steps, func(t *wire.Tally) bool { return t.Seal != nil && t.Step.Kind != lengthsStep })
+		if lasts > 1 || account.Spent+account.Reserved > spec.Noise.Budget || (round.Sealed != nil && !round.HasEnded()) {
+			t.Errorf("seed %d: the steps are %v, and the account %v", seed, round.Steps, account)
+		}
+		ends[round.Last().GetStep().GetKind().String()]++
+		wantCleanAudit(t, c)
+	}
+	if len(ends) < 3 {
+		t.Errorf("the rounds ended only as %v", ends)
 	}
 }
 
@@ -344,7 +417,7 @@ func TestTermsThatCannotHaveACentredRound(t *testing.T) {
 		"another figure": func(s *wire.ChallengeSpec) { s.RankBy = "auroc" },
 		"three classes":  func(s *wire.ChallengeSpec) { s.Targets[0].Classes = []string{"a", "b", "c"} },
 	} {
-		spec := c.CentredSpec("sepsis")
+		spec := centredSpec(c, "sepsis")
 		change(spec)
 		if err := c.Block(c.Approve(0, lt.ChallengeMotion(spec))).Verdicts[0]; err == nil || !strings.Contains(err.Error(), "centred_round") {
 			t.Errorf("%s: %v", name, err)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,7 +33,7 @@ func HasClaimed(progress *wire.Progress, member uint32) bool {
 // so honest members agree whichever shares reached them first.
 func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool {
 	t := s.decrypting(decryption.Tally)
-	if t == nil || len(decryption.ShareSet) != wire.HashSize || len(decryption.Counts) != s.Decrypted(t) || (decryption.Carried != nil) != t.Carries {
+	if t == nil || len(decryption.ShareSet) != wire.HashSize || len(decryption.Counts) != s.Decrypted(t) || !form.FitsCarried(t, decryption.Carried) {
 		return false
 	}
 	if hasCoin := len(decryption.Coin) > 0; hasCoin != (t.NoiseWidth != 0) || (hasCoin && len(decryption.Coin) != tally.CoinSize) {

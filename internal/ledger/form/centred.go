@@ -14,8 +14,8 @@ import (
 const (
 	// FewestCentred is how many proved finalists it takes. Fewer have little noise as it is, and two of them could choose every patient's weight.
 	FewestCentred = 5
-	// mostCarried bounds the finalists times the hospitals, since a step's receipt has what each finalist carries of each hospital.
-	mostCarried = 1 << 16
+	// What a finalist carries of all its hospitals must fit in an entry, and what all finalists do in a step's receipt.
+	mostCarriers, mostCarried = 1 << 10, 1 << 16
 )
 
 func checkCentred(spec *wire.ChallengeSpec) error {
@@ -43,7 +43,7 @@ func CanBeCentred(spec *wire.ChallengeSpec, t *wire.Tally) bool {
 // Any other is ranked by the first round alone, so those must be the fewer. Otherwise the finalists take the whole budget.
 func WillCentre(spec *wire.ChallengeSpec, finalists, proved int, records []uint64) bool {
 	return MayCentre(spec, proved) && 2*proved > finalists &&
-		len(records) > 0 && finalists*len(records) <= mostCarried && StepFits(spec, proved, records)
+		len(records) > 0 && len(records) <= mostCarriers && finalists*len(records) <= mostCarried && StepFits(spec, proved, records)
 }
 
 // MayCentre is all that the terms show of [WillCentre].

@@ -2,6 +2,7 @@ package form
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
@@ -41,9 +42,17 @@ func (f *Form) Carry(to *wire.Carried, report *wire.Report) error {
 		terms = append(terms, at(sent.Adjustments+loss))
 	}
 	to.Outcomes = append(to.Outcomes, wire.Hash(OutcomesOf(f, report)))
-	to.SpareNoise = append(to.SpareNoise, append([]byte(nil), at(len(sent.Statement.Bounds)-len(sent.Noised)-1)...))
+	to.SpareNoise = append(to.SpareNoise, slices.Clone(at(len(sent.Statement.Bounds)-len(sent.Noised)-1)))
 	to.Sum, err = tally.AddUp(terms...)
 	return err
+}
+
+// FitsCarried reports whether what a member says that a sealed tally carries has the right shape. That is nil unless the tally carries.
+func FitsCarried(t *wire.Tally, c *wire.Carried) bool {
+	all := func(parts [][]byte, size int) bool {
+		return len(parts) == len(t.Seal.Cohort) && !slices.ContainsFunc(parts, func(part []byte) bool { return len(part) != size })
+	}
+	return (c != nil) == t.Carries && (c == nil || (len(c.Sum) == group.CiphertextSize && all(c.Outcomes, wire.HashSize) && all(c.SpareNoise, group.CiphertextSize)))
 }
 
 // SpareSum returns what a sealed spare decrypts, once its coin has added the noise. It takes that tally's forms, for the final's cohort.

@@ -1,4 +1,4 @@
-package receipt_test
+package ledger_test
 
 import (
 	"bytes"
@@ -23,7 +23,7 @@ const firstFinalist, droppedLengths, spare = 7, 13, 14
 // withSpare has real reports and decryptions. Their proofs of inference are any bytes, since no model is given to check them.
 var withSpare = sync.OnceValue(func() *lt.Consortium {
 	c := lt.New(4)
-	finalists := c.BeginFinal(c.CentredSpec("sepsis"), []uint64{300, 310, 320, 330, 340}, 5, 0, 1)
+	finalists := beginFinal(c, centredSpec(c, "sepsis"), []uint64{300, 310, 320, 330, 340}, 5, 0, 1)
 	vouch, carried := new(wire.Vouch), map[uint64]*wire.Carried{}
 	for _, number := range finalists {
 		carried[number] = new(wire.Carried)
@@ -42,7 +42,7 @@ var withSpare = sync.OnceValue(func() *lt.Consortium {
 		decryption.Carried = carried[number]
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{decryption}})...)
 	}
-	for c.Round("sepsis").Last() == nil {
+	for roundOf(c).Last() == nil {
 		c.BlockAt(c.At.TimeMs+500, c.NextProposer())
 	}
 	c.Publish(spare)
@@ -55,7 +55,7 @@ func TestTheSpareIsEachFinalistsLossWithOtherAndLessNoise(t *testing.T) {
 	if err != nil || proved.Score != nil || len(proved.Step.Ranking) != 5 {
 		t.Fatalf("%+v, %v", proved, err)
 	}
-	spec, last := c.Round("sepsis").Spec, c.Tally(spare)
+	spec, last := roundOf(c).Spec, c.Tally(spare)
 	width := form.WidthOf(spec, last)
 	for i, number := range last.Step.Finalists {
 		layout, loss := form.ShapeOf(spec, c.Tally(number)), int64(0)

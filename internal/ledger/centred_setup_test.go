@@ -1,16 +1,17 @@
-package ledgertest
+package ledger_test
 
 import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// CentredSpec has a sealed final in an hour, with a centred round, for up to twenty teams.
-func (c *Consortium) CentredSpec(name string) *wire.ChallengeSpec {
+// centredSpec has a sealed final in an hour, with a centred round, for up to twenty teams.
+func centredSpec(c *lt.Consortium, name string) *wire.ChallengeSpec {
 	spec := c.NoisySpec(name, 20, 0)
 	spec.ClosesMs, spec.FinalPatienceMs, spec.SealedFinal, spec.NoBoard, spec.CentredRound = c.At.TimeMs+3_600_000, spec.StallMs, true, true, true
 	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 2_000_000
@@ -18,9 +19,9 @@ func (c *Consortium) CentredSpec(name string) *wire.ChallengeSpec {
 	return spec
 }
 
-// BeginFinal launches a challenge and closes it, with so many entries that are proved, then that are not, and then that are proved and have no bins.
+// beginFinal launches a challenge and closes it, with so many entries that are proved, then that are not, and then that are proved and have no bins.
 // It returns the finalists.
-func (c *Consortium) BeginFinal(spec *wire.ChallengeSpec, records []uint64, proved, unproved, waived int) []uint64 {
+func beginFinal(c *lt.Consortium, spec *wire.ChallengeSpec, records []uint64, proved, unproved, waived int) []uint64 {
 	var teams []string
 	for i := range proved + unproved + waived {
 		teams = append(teams, fmt.Sprint("team-", i))
@@ -38,10 +39,10 @@ func (c *Consortium) BeginFinal(spec *wire.ChallengeSpec, records []uint64, prov
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	}
 	c.BlockAt(spec.ClosesMs, 0)
-	return Must(c.View().Final(spec.Name)).Tallies
+	return lt.Must(c.View().Final(spec.Name)).Tallies
 }
 
-// Round returns a challenge's centred round, or nil.
-func (c *Consortium) Round(challenge string) *state.CentredRound {
-	return Must(c.View().CentredRound(challenge))
+// roundOf returns the centred round, or nil.
+func roundOf(c *lt.Consortium) *state.CentredRound {
+	return lt.Must(c.View().CentredRound("sepsis"))
 }

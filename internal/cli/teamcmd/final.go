@@ -75,6 +75,7 @@ type finalInfo struct {
 	EnteredSetAside bool `json:"entered_set_aside,omitempty"`
 	// NotShortlisted means that the final has begun without that team.
 	NotShortlisted bool `json:"not_shortlisted,omitempty"`
+	partInFinal    string
 }
 
 type finalist struct {
@@ -175,7 +176,7 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	if err != nil {
 		return nil, err
 	}
-	info.EnteredSetAside = entered.KeptOut != wire.Grounds_GROUNDS_UNSPECIFIED
+	info.EnteredSetAside, info.partInFinal = entered.KeptOut != wire.Grounds_GROUNDS_UNSPECIFIED, entered.PartInFinal()
 	return info, nil
 }
 
@@ -253,15 +254,8 @@ func (f *finalInfo) write(w io.Writer) {
 	if f.Centred != nil {
 		fmt.Fprintf(w, "centred round\t%s\n", f.Centred.Words)
 	}
-	if f.NotShortlisted {
-		fmt.Fprintln(w, "you send\tnothing, since the team is not on the shortlist")
-	} else if f.Chosen {
-		fmt.Fprintf(w, "you send\tsubmission %d, which you chose\n", f.Entered)
-	} else if f.Entered != 0 {
-		fmt.Fprintf(w, "you send\tsubmission %d, your latest, since you have not run \"tallyboard final choose\"\n", f.Entered)
-	}
-	if f.EnteredSetAside && f.Phase != ledger.Closed {
-		fmt.Fprintln(w, "\nThat submission was set aside, and will get no score. Send another with \"tallyboard final choose\" before the close.")
+	if f.Entered != 0 {
+		fmt.Fprintf(w, "you send\tsubmission %d: %s\n", f.Entered, f.partInFinal)
 	}
 	if f.Phase != ledger.Closed || len(f.Finalists) == 0 || f.AwaitsShortlist {
 		return

@@ -106,7 +106,7 @@ func TestGuides(t *testing.T) {
 	first.awaitHealth("whole", http.StatusOK)
 	riverside.awaitHealth("ready", http.StatusOK)
 	g.expect("team#Submit from Python", team, `a forest`)
-	g.expect("team#Enter the final", team, `submission 1, which you chose`)
+	g.expect("team#Enter the final", team, `submission 1: it counts in the final, as the team's choice`)
 	g.expect("organiser#Publish the results", organiser, `is in order`)
 	g.run("organiser#Backup and recovery", organiser)
 	g.run("operations#Profiles and variables", organiser)

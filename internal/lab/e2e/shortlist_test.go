@@ -76,7 +76,7 @@ func TestAFinalForAShortlist(t *testing.T) {
 		if place := slices.Index(final.Teams, team.Name); place >= 0 {
 			c.scoreOver(5, submission{blind.linear(i + 1), state.FinalistID(sent[i].id), final.Tallies[place]})
 		} else {
-			c.expect("not on the shortlist", "final", "show", "--challenge", "sepsis", "--key", identityfile.KeyPath(c.Dir+"/teams", team.Name))
+			c.expect("not on the final's shortlist", "final", "show", "--challenge", "sepsis", "--key", identityfile.KeyPath(c.Dir+"/teams", team.Name))
 		}
 	}
 	if len(final.Tallies) != 2 || slices.Contains(final.Teams, ranked[2].Team) {

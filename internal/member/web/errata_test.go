@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // F263
@@ -20,7 +19,7 @@ func TestATeamsPageHasTheErrataOfItsFigures(t *testing.T) {
 	team := lt.Must(teamNamed(m.View(), "ada"))
 	for name, p := range map[string]*teamPage{
 		"a submission": {Team: team, Submissions: []teamRow{{s, s}}},
-		"a finalist":   {Team: team, Finals: []entry{{Entrant: &wire.Entrant{Challenge: "flu"}, Finalist: s}}},
+		"a finalist":   {Team: team, Finals: []entry{{Entered: s, Finalist: s}}},
 	} {
 		var text strings.Builder
 		if err := templates()["team"].ExecuteTemplate(&text, "content", p); err != nil || !strings.Contains(text.String(), "it would now be left out") {

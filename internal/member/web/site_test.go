@@ -164,10 +164,10 @@ func TestAFinalHasItsOwnBoard(t *testing.T) {
 	m.Save("idle", "flu", "late entry")
 	m.says("/", http.StatusOK, "closes 1 Mar 2030, 13:00 UTC")
 	m.says("/challenges/flu/final", http.StatusOK, "The final starts at the close", "2 teams so far")
-	m.says("/teams/ada", http.StatusOK, "Submission 2 goes to the final of flu , as the team’s latest single model")
+	m.says("/teams/ada", http.StatusOK, "Submission 2 is the team’s entry for the final of flu . It counts in the final, as the team's latest")
 	m.Accept(m.Choose("ada", 1, 1))
 	m.Block() // which shows that the choice was in time
-	m.says("/teams/ada", http.StatusOK, "Submission 1 goes to the final of flu , as the team’s choice")
+	m.says("/teams/ada", http.StatusOK, "Submission 1 is the team’s entry for the final of flu . It counts in the final, as the team's choice")
 
 	m.BlockAt(ledgertest.Founded.Add(time.Hour).UnixMilli(), m.NextProposer())
 	finalists := ledgertest.Must(m.View().Final("flu")).Tallies
@@ -192,12 +192,12 @@ func TestNoPagePromisesAFinalScoreThatWillNotCome(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, busyLedger().Clone())
 	m.Pass(ledgertest.SetAsideMotion(m.Tally(m.Save("idle", "flu", "hostile")).Id, wire.Grounds_GROUNDS_OVERRUN))
-	m.says("/teams/idle", http.StatusOK, "It was set aside, and will get no score there")
+	m.says("/teams/idle", http.StatusOK, "and was set aside, so the team has no score in the final")
 
 	promises := map[string]string{
 		"/challenges/flu/leaderboard.json": `"provisional":true`,
 		"/challenges/flu/about":            "Blind, after the close",
-		"/teams/ada":                       "goes to the",
+		"/teams/ada":                       "counts in the final",
 	}
 	for _, withdrawn := range []bool{false, true} {
 		if withdrawn {

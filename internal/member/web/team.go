@@ -114,42 +114,19 @@ func teamRowOf(v *ledger.View, first *submission) (teamRow, error) {
 
 // entry is a team's place in a final.
 type entry struct {
-	*wire.Entrant
-	Entered  uint64
-	SetAside bool        // that submission was
+	Entered  *submission
 	Finalist *submission // from the close
-	// Shortlist means that the final is for one, and LeftOut that it has begun without the team.
-	Shortlist, LeftOut bool
 }
 
-func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
+func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, err error) {
 	for _, entrant := range team.Entrants {
-		final, err := v.Final(entrant.Challenge)
+		var e entry
+		e.Entered, err = submissionOf(v, state.Entered(entrant))
+		if err == nil && e.Entered.Finalist != 0 {
+			e.Finalist, err = submissionOf(v, e.Entered.Finalist)
+		}
 		if err != nil {
 			return nil, err
-		}
-		admitted, err := v.Challenge(entrant.Challenge)
-		if err != nil {
-			return nil, err
-		}
-		if admitted.Withdrawn {
-			continue
-		}
-		entered, err := v.Tally(state.Entered(entrant))
-		if err != nil {
-			return nil, err
-		}
-		status, err := v.Status(entered)
-		if err != nil {
-			return nil, err
-		}
-		e := entry{Entrant: entrant, Entered: entered.Number, SetAside: status.KeptOut != wire.Grounds_GROUNDS_UNSPECIFIED}
-		e.Shortlist, e.LeftOut = admitted.Spec.FinalShortlist > 0, !slices.Contains(final.Teams, team.Card.Name)
-		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
-			e.Finalist, err = submissionOf(v, final.Tallies[i])
-			if err != nil {
-				return nil, err
-			}
 		}
 		entries = append(entries, e)
 	}

@@ -3,7 +3,6 @@ package teamcmd
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -31,7 +30,7 @@ with as many scores as half of those records can afford, or else none, and ends 
 	flags.IntVar(&p.Hospitals, "hospitals", 0, "how many hospitals you expect (default 20)")
 	flags.StringVar(&p.Target, "target", "class", "the `KIND` of target: class (one of two), classes (one of more), labels, time, number or mask")
 	closes := flags.String("closes", "", "the `TIME` at which it closes, with its zone")
-	cmd.RunE = func(*cobra.Command, []string) (err error) {
+	cmd.RunE = func(*cobra.Command, []string) error {
 		var unknown []string
 		for _, name := range []string{"records", "prevalence", "teams"} {
 			if !flags.Changed(name) && (name != "prevalence" || p.NeedsPrevalence()) {
@@ -47,32 +46,18 @@ with as many scores as half of those records can afford, or else none, and ends 
 				return fmt.Errorf("--closes: %s has passed", *closes)
 			}
 		}
-		text := challenge.Template
-		switch {
-		case len(unknown) == 0:
-			text, err = a.suitedTemplate(p)
-		case slices.ContainsFunc([]string{"records", "prevalence", "teams", "hospitals", "target", "closes"}, flags.Changed):
-			err = fmt.Errorf("the terms that suit a challenge also depend on %s, so give your best estimate", strings.Join(unknown, " and "))
-		default:
-			a.Note("warning: these terms suit two million records, and on a few thousand would rank nobody. For terms that suit yours, give --records, --prevalence and --teams.")
+		if unknown != nil {
+			return fmt.Errorf("the terms that suit a challenge depend on %s, so give your best estimate, as in\n%s", strings.Join(unknown, " and "), cmd.Example)
 		}
+		text, terms, err := p.Template()
 		if err != nil {
 			return err
+		}
+		a.Note("%s", strings.Replace(terms.Forecast.Words(terms.RankBy), "WARNING", "warning", 1))
+		if p.Closes == nil && terms.Forecast.Final != nil {
+			a.Note("Set closes in the file, since the final starts then.")
 		}
 		return a.Print(map[string]string{"template": text}, func(w io.Writer) { io.WriteString(w, text) })
 	}
 	return cmd
-}
-
-// suitedTemplate also says how well its terms will rank.
-func (a *app) suitedTemplate(p challenge.Plan) (string, error) {
-	text, terms, err := p.Template()
-	if err != nil {
-		return "", err
-	}
-	a.Note("%s", strings.Replace(terms.Forecast.Words(terms.RankBy), "WARNING", "warning", 1))
-	if p.Closes == nil && terms.Forecast.Final != nil {
-		a.Note("Set closes in the file, since the final starts then.")
-	}
-	return text, nil
 }

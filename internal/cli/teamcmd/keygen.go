@@ -34,7 +34,7 @@ func (a *app) keygen() *cobra.Command {
 		member,
 		a.keygenFor("hospital", `Send the card to the members, who run "tallyboard member admit hospital". With a member's code, "tallyboard hospital ask" does that.`, plain),
 		a.keygenFor("team", `Send the card to a challenge's organiser, who runs "tallyboard challenge invite".`, team),
-		a.keygenFor("organiser", `Name the card in a challenge file; "tallyboard challenge template" prints one.`, plain),
+		a.keygenFor("organiser", `Name the card in a challenge file; "tallyboard challenge template" helps you write one.`, plain),
 	)
 }
 

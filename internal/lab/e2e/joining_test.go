@@ -63,9 +63,9 @@ func TestAConsortiumGetsToItsFirstScoresIn41Commands(t *testing.T) {
 	codes := strings.Fields(string(read(members[0], "invitations.txt")))
 
 	say(organiser, "keygen organiser organiser")
-	say(organiser, "challenge template > challenge.toml")
+	say(organiser, "challenge template --records 4000000 --prevalence 0.1 --teams 300 > challenge.toml")
 	organiser.write("sample.csv", admissions(0, 1000))
-	organiser.shell(`sed -i -e '1i sample = "sample.csv"' -e 's/^\(noise.*\)teams = 300, scores_per_team = 600/\1teams = 2, scores_per_team = 10/' challenge.toml`)
+	organiser.shell(`sed -i -e '1i sample = "sample.csv"' -e '/^sealed_final\|^expected_/d' -e 's/^\(noise.*\)teams = 300, scores_per_team = 600/\1teams = 2, scores_per_team = 10/' challenge.toml`)
 	told := []string{fingerprintLine.FindStringSubmatch(say(organiser, "challenge propose challenge.toml %s", codes[6]))[1]}
 	for i, h := range hospitals {
 		h.write("test.csv", admissions(1+i, 500))

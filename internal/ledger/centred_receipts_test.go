@@ -3,18 +3,28 @@ package ledger_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/client/audit"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallyprover"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // The finalists follow six entries, of which the last has no bins and so no figure. The spare follows a step of lengths that was dropped.
@@ -106,6 +116,101 @@ func TestForgedStepsOfACentredRound(t *testing.T) {
 		_, err := receipt.NewVerifier(c.Trust).Verify(wire.Encode(c.Receipt(test.number)))
 		if failure, _ := errors.AsType[*receipt.Failure](err); failure == nil || failure.Step != test.step || !strings.Contains(err.Error(), test.words) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// withSums has six finalists on 7,000 records, whose Brier scores in the first round are 0.100, 0.101 and so on, but 0.3 for the last.
+// The centred sums have the other five in the opposite order, 0.0005 apart. It calls check before each stage.
+func withSums(check func(*lt.Consortium)) *lt.Consortium {
+	c := lt.New(4)
+	spec := centredSpec(c, "sepsis")
+	finalists := beginFinal(c, spec, equalSets(7, 1000), 6, 0, 0)
+	countReports(c, firstSeats(7), finalists...)
+	for i, brier := range []uint64{1000, 1010, 1020, 1030, 1040, 3000} {
+		layout, counts := form.ShapeOf(spec, c.Tally(finalists[i])), map[int]uint64{}
+		for place, total := range []uint64{3000, 500, 500, 3000, 7000 * brier, 7000 * 6000} {
+			width := layout.NoiseWidths(form.WidthOf(spec, c.Tally(finalists[i])))[place]
+			counts[place] = (total+7*layout.Offsets()[place])*width.Unit() + 7*width.Mean()
+		}
+		check(c)
+		publishAs(c, finalists[i], counts)
+	}
+	lengths := roundOf(c).Steps[0]
+	countReports(c, firstSeats(7), lengths.Number)
+	publishLengths(c, lengths, map[int]uint64{20: 7000})
+	sums := roundOf(c).Steps[1].Number
+	countReports(c, firstSeats(7), sums)
+	check(c)
+	publishAs(c, sums, map[int]uint64{0: 7000 * 1020, 1: 7000 * 1015, 2: 7000 * 1010, 3: 7000 * 1005, 4: 7000 * 1000})
+	return c
+}
+
+func TestACentredRoundRanksByBothRoundsOnceItHasEnded(t *testing.T) {
+	boardOf := func(c *lt.Consortium) *board.Board {
+		round, v := roundOf(c), c.View()
+		var scores []*score.Score
+		for n := range lt.Must(v.Board("sepsis/final")).Rows {
+			row := lt.Must(wire.Decode[wire.Row](lt.Must(v.EncodedRow("sepsis/final", n))))
+			scores = append(scores, lt.Must(score.Of(round.Spec, lt.Must(v.Panel("sepsis/test")), row)))
+		}
+		return lt.Must(board.New(round.Spec, scores, true).After(round))
+	}
+	c := withSums(func(c *lt.Consortium) {
+		for _, group := range boardOf(c).Groups {
+			if slices.ContainsFunc(group.Scores, func(r board.Ranked) bool { return r.Rank != 0 || r.NotRanked == "" }) {
+				t.Errorf("before the round has ended, the board has %+v", group.Scores)
+			}
+		}
+	})
+	b, round := boardOf(c), roundOf(c)
+	first := form.ShapeOf(round.Spec, c.Tally(round.Tallies[0])).SumWidths(form.WidthOf(round.Spec, c.Tally(round.Tallies[0])))[0].Sigma(7) / 7000 / 10_000
+	second := float64(round.Last().NoiseWidth) * math.Sqrt(7) / 7000 / 10_000
+	for i, r := range b.Groups[0].Scores[:5] {
+		want := 0.102 + (0.001*float64(2-i)/first/first+0.0005*float64(i-2)/second/second)/(1/first/first+1/second/second)
+		if r.Team != fmt.Sprint("team-", 4-i) || r.Rank != i+1 || math.Abs(*r.RankedAs()-want) > 1e-5 || math.Abs(r.Centred.Deviation*math.Hypot(1/first, 1/second)-1) > 0.01 {
+			t.Errorf("%s has the rank %d as %+v, where place %d has %v", r.Team, r.Rank, r.Centred, i+1, want)
+		}
+	}
+	// Fair noise tells them apart, and that of a hospital which cheats does not.
+	if top := b.Groups[0].Scores[0]; !top.TiedIfFair.IsZero() || top.Tied[0] != 1 || top.Tied[1] > 4 {
+		t.Errorf("the first is tied for %v, or if fair for %v", top.Tied, top.TiedIfFair)
+	}
+	if last := b.Groups[0].Scores[5]; last.Rank != 6 || last.Centred != nil || math.Abs(*last.RankedAs()-0.3) > 1e-6 || b.Privacy.ShareSpent < 0.99 {
+		t.Errorf("the one that was not kept has the rank %d, as %v; %s", last.Rank, *last.RankedAs(), b.Privacy)
+	}
+}
+
+// Each case follows an honest history with a write that broken rules might make.
+func TestTheAuditFindsAFalseStep(t *testing.T) {
+	c := withSums(func(*lt.Consortium) {})
+	lengths, sums := roundOf(c).Steps[0], roundOf(c).Steps[1]
+	for name, test := range map[string]struct {
+		of      *wire.Tally
+		change  func(*wire.Tally)
+		finding string
+	}{
+		"nothing":           {sums, func(*wire.Tally) {}, ""},
+		"a wild one kept":   {lengths, func(t *wire.Tally) { t.Step.Finalists = roundOf(c).Tallies }, "other finalists"},
+		"a lower top":       {sums, func(t *wire.Tally) { t.Step.Top-- }, "or weights"},
+		"less noise":        {sums, func(t *wire.Tally) { t.NoiseWidth-- }, "not charged"},
+		"cheaper lengths":   {lengths, func(t *wire.Tally) { t.Seal.Cost-- }, "not charged"},
+		"another cohort":    {sums, func(t *wire.Tally) { t.Seal.Cohort = t.Seal.Cohort[1:] }, "another cohort"},
+		"the sums again":    {sums, func(t *wire.Tally) { t.Number++ }, "out of order"},
+		"a spare beside it": {sums, func(t *wire.Tally) { t.Number, t.Step.Kind = t.Number+1, spareStep }, "spare beside"},
+	} {
+		store, record, outcome := new(merkletree.Memory), audit.NewRecord(), lt.Must(ledger.Genesis(c.Trust))
+		for _, block := range c.Blocks {
+			store.Apply(outcome.Writes)
+			lt.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
+			outcome = lt.Must(ledger.Apply(store, outcome.Checkpoint, block))
+		}
+		forged := proto.CloneOf(test.of)
+		test.change(forged)
+		lt.Must(0, record.Observe(c.At, append(outcome.Writes, merkle.Write{Key: fmt.Append(nil, merkletree.ValuePrefix, "tally/", forged.Number), Value: wire.Encode(forged)})))
+		findings := lists.Find(record.Check(), func(c audit.Check) bool { return c.Name == "centred" }).Findings
+		if (len(findings) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(findings), test.finding) {
+			t.Errorf("%s: the findings are %q", name, findings)
 		}
 	}
 }

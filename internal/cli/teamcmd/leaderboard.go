@@ -110,7 +110,11 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	columns := append(slices.Clone(others), "inference")
 	if hasBounds {
 		columns = slices.Insert(columns, 0, "ranked as", "tied for")
-		fmt.Fprintln(w, "Each is ranked as its figure made worse by what noise is likely to have added, and is tied for the places that noise cannot tell from its own.")
+		ranked := "Each is ranked as its figure made worse by what noise is likely to have added, and"
+		if b.Centred != nil {
+			ranked = "All figures but RANKED AS are those of the first round. Each"
+		}
+		fmt.Fprintln(w, ranked, "is tied for the places that noise cannot tell from its own.")
 	}
 	if hasBounds && b.Sealed {
 		columns = slices.Insert(columns, 2, "if fair")

@@ -11,8 +11,10 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 )
@@ -22,6 +24,7 @@ type centredFinal struct {
 	*cluster
 	closes time.Time
 	models map[string]*model // by team
+	site   string            // the first member's pages
 }
 
 func startCentredFinal(t *testing.T, patience string, changes ...func(*task)) *centredFinal {
@@ -33,7 +36,10 @@ func startCentredFinal(t *testing.T, patience string, changes ...func(*task)) *c
 	for _, change := range changes {
 		change(k)
 	}
-	c := &centredFinal{startRogues(t, setup{tasks: []*task{k}}), closes, map[string]*model{}}
+	c := &centredFinal{cluster: layOut(t, setup{tasks: []*task{k}}), closes: closes, models: map[string]*model{}}
+	c.site = lt.Must(c.ServePages())[0]
+	each(c.nodes(), func(n *local.Node) { n.Wrapper = rogue.Command })
+	ok(t, c.Up(c.ctx, nil))
 	teams := slices.Clone(c.Teams)
 	for len(teams) < finalists {
 		teams = append(teams, c.inviteTeam(len(teams)))
@@ -56,7 +62,7 @@ func (c *centredFinal) exactBrier(r board.Ranked) (brier float64) {
 }
 
 // ranking checks every receipt. Each figure must be as near to the truth as it says, apart from their common level.
-func (c *centredFinal) ranking(with string, steps int) (rows []string, deviation float64) {
+func (c *centredFinal) ranking(with string, steps int) (rows []string) {
 	c.t.Helper()
 	checked := 0
 	b, err := c.newClient().WaitFinal(c.ctx, "sepsis", func(words string) { c.t.Log(words) }, func(*client.Receipt) error { checked++; return nil })
@@ -64,7 +70,7 @@ func (c *centredFinal) ranking(with string, steps int) (rows []string, deviation
 	if b.Centred.RankedWith != with || checked != len(c.models)+steps || len(b.Groups) != 1 || b.Privacy.ShareSpent < 0.94 || b.Privacy.ShareSpent > 1 {
 		c.t.Fatalf("the round is %+v, with %d receipts and %s", b.Centred, checked, b.Privacy)
 	}
-	var errs []float64
+	errs, deviation := []float64{}, 0.0
 	for i, r := range b.Groups[0].Scores {
 		if r.Centred == nil || r.Rank != i+1 {
 			c.t.Fatalf("%s has the rank %d, by %+v", r.Team, r.Rank, r.Centred)
@@ -76,8 +82,7 @@ func (c *centredFinal) ranking(with string, steps int) (rows []string, deviation
 	if spread := slices.Max(errs) - slices.Min(errs); spread > 10*deviation+0.01 {
 		c.t.Errorf("the figures are off by %v, with a deviation of %v", errs, deviation)
 	}
-	c.t.Log(with, deviation, errs)
-	return rows, deviation
+	return rows
 }
 
 func (c *centredFinal) awaitStep(kind wire.Step_Kind) {
@@ -100,6 +105,28 @@ func TestACentredRound(t *testing.T) {
 	c.audit()
 }
 
+// The page is open from before the close, and follows the round by itself.
+func TestACentredRoundInABrowser(t *testing.T) {
+	browser, c := webtest.Start(t), startCentredFinal(t, "10m")
+	v := &visitor{c.cluster, browser, c.site}
+	v.open("/challenges/sepsis")
+	c.skipToward(c.closes)
+	v.Await("#centred", "8 finalists were kept")
+	v.want(`[...document.querySelectorAll("td.rank")].map(cell => cell.innerText).join("") === "12345678"`)
+	best := lt.Must(c.Client.FinalBoard(c.ctx, "sepsis")).Groups[0].Scores[0]
+	v.Await("tbody tr", fmt.Sprintf("%.4f", best.Centred.Brier))
+	v.Await("tbody tr", best.Team)
+	sums, _ := v.get(webtest.Eval[string](browser, `document.querySelector("#centred a:last-child").pathname`))
+	v.open("/verify")
+	v.Choose("receipt", v.write("sums.receipt", sums))
+	v.check("The receipt is valid")
+	v.Await(".proved", fmt.Sprintf("ranked as %.5f", best.Centred.Brier))
+	for _, path := range []string{"/teams/" + best.Team, "/submissions/9", "/consortium", "/teams"} {
+		v.open(path)
+		v.want(`!document.querySelector(".problem")`)
+	}
+}
+
 // At each stage all nodes are killed, and one loses its disk.
 func TestKillsChangeNoRankInACentredRoundAndGiveNoSecondDraw(t *testing.T) {
 	c := startCentredFinal(t, "10m")
@@ -115,9 +142,9 @@ func TestKillsChangeNoRankInACentredRoundAndGiveNoSecondDraw(t *testing.T) {
 	killAll(c.Hospitals[0])
 	c.awaitStep(wire.Step_KIND_SUMS)
 	killAll(c.Hospitals[1])
-	first, _ := c.ranking("sums", 2)
+	first := c.ranking("sums", 2)
 	killAll(c.Members[1])
-	if again, _ := c.ranking("sums", 2); !slices.Equal(first, again) {
+	if again := c.ranking("sums", 2); !slices.Equal(first, again) {
 		t.Errorf("the ranking was %q, and is now %q", first, again)
 	}
 	c.audit()
@@ -130,9 +157,9 @@ func TestTheSpareRanksAllIfAHospitalStopsAfterTheFirstRound(t *testing.T) {
 	c.Hospitals[5].Kill()
 	round := func() []*wire.Tally { return lt.Must(c.Client.Final(c.ctx, "sepsis")).Round.Steps }
 	c.awaitStep(wire.Step_KIND_SPARE)
-	first, _ := c.ranking("spare", len(round())-1)
+	first := c.ranking("spare", len(round())-1)
 	c.restart(c.Hospitals[5])
-	if again, _ := c.ranking("spare", len(round())-1); !slices.Equal(first, again) {
+	if again := c.ranking("spare", len(round())-1); !slices.Equal(first, again) {
 		t.Errorf("the ranking was %q, and is now %q", first, again)
 	}
 	steps := round()

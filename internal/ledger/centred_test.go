@@ -346,11 +346,11 @@ func TestTheAuditAgreesWithTheRulesOnDrawnCentredRounds(t *testing.T) {
 
 // Hospitals report or not, lie and are revoked, finalists are set aside, members change and the ledger is recovered, in a drawn order.
 func TestWhateverHappensACentredRoundEndsWithinItsBudget(t *testing.T) {
-	seeds, ends := uint64(150), map[string]int{}
 	if testing.Short() {
-		seeds = 12
+		t.Skip("plays 150 finals")
 	}
-	for seed := range seeds {
+	ends := map[string]int{}
+	for seed := range uint64(150) {
 		random, c := rand.New(rand.NewPCG(seed, 3401)), lt.New(4)
 		spec, hospitals := centredSpec(c, "sepsis"), uint32(5+random.IntN(4))
 		spec.SilenceMs, spec.StallMs, spec.FinalPatienceMs = 2000, 4000, 4000

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -15,21 +15,19 @@ import (
 // Proposers returns the founding members' ids in the order in which they are due to propose the
 // block at a height: its first round's proposer, then its second's. It holds until the members change.
 func Proposers(trust *identity.Trust, height uint64) []int {
-	ids := map[string]int{}
-	var founders []*types.Validator
-	for id, card := range trust.Genesis.Members {
-		founder := types.NewValidator(ed25519.PubKey(card.VoteKey), 1)
-		founders, ids[string(founder.Address)] = append(founders, founder), id
-	}
-	// The turns move on by one at each height and each round. With equal powers they repeat once everyone has had one.
-	turns := types.NewValidatorSet(founders)
-	var order []int
-	for range founders {
-		order = append(order, ids[string(turns.GetProposer().Address)])
+	founders := trust.RosterAt(0)
+	turns := votersOf(founders.Members)
+	passTurns(turns, height-1)
+	return lists.Convert[int](inTurn(founders, turns, turns.Size()))
+}
+
+// inTurn returns the ids of so many proposers, from the one whose turn it is. The turns move on by one at each height and each round.
+func inTurn(roster *wire.Roster, turns *types.ValidatorSet, count int) (ids []uint32) {
+	for range count {
+		ids = append(ids, voter(roster, turns.GetProposer().Address).GetId())
 		turns.IncrementProposerPriority(1)
 	}
-	first := (height - 1) % uint64(len(order))
-	return slices.Concat(order[first:], order[:first])
+	return ids
 }
 
 // CheckTurns checks whose turn it is to propose in a bootstrap state, against the roster in the ledger's state at that height.

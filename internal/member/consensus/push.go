@@ -50,13 +50,8 @@ func (n *Node) afterVote(vote *types.Vote) {
 	case vote.Round > 0 || vote.Height != n.consensus.Height:
 		n.nextProposers.Store(nil)
 	case vote.Type == cmtproto.PrevoteType:
-		turns, roster := n.consensus.Validators.Copy(), n.app.machine.Roster()
-		next := make([]uint32, identity.Faulty(turns.Size())+1)
-		for i := range next {
-			turns.IncrementProposerPriority(1)
-			next[i] = voter(roster, turns.GetProposer().Address).GetId()
-		}
-		n.nextProposers.Store(&next)
+		turns := n.consensus.Validators.CopyIncrementProposerPriority(1)
+		n.nextProposers.Store(new(inTurn(n.app.machine.Roster(), turns, identity.Faulty(turns.Size())+1)))
 	}
 	if vote.Type == cmtproto.PrecommitType && n.precommitted != nil {
 		n.precommitted()

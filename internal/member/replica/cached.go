@@ -47,7 +47,9 @@ func (r *Replica) ReadCached(read func(*ledger.View) error) error {
 	if c.view == nil || c.reads > cachedReads {
 		c.view, c.reads = ledger.NewView(s.at, merkletree.New(s.memo)), 0
 	} else if height := c.view.At().Height; height != s.at.Height {
+		r.mu.Lock()
 		written, known := r.writtenBetween(height, s.at.Height)
+		r.mu.Unlock()
 		c.view = c.view.MoveTo(s.at, merkletree.New(s.memo), written)
 		if !known {
 			c.view, c.reads = c.view.Fresh(), 0
@@ -57,11 +59,9 @@ func (r *Replica) ReadCached(read func(*ledger.View) error) error {
 }
 
 // writtenBetween returns the keys that the blocks after one height and up to another have changed,
-// unless some of those blocks are forgotten.
+// unless some of those blocks are forgotten. It needs mu.
 func (r *Replica) writtenBetween(from, to uint64) (keys []string, known bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.recent[0].at.Height > from {
+	if r.recent[0].at.Height > from+1 {
 		return nil, false
 	}
 	for _, s := range r.recent {

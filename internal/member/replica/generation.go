@@ -115,9 +115,6 @@ func (r *Replica) applyInGeneration(s *state, block *wire.Block) (*ledger.Outcom
 			rest.Entries = append(rest.Entries, entry)
 		}
 	}
-	if len(refused) == 0 {
-		return ledger.Apply(s.memo, s.at, block)
-	}
 	outcome, err := ledger.Apply(s.memo, s.at, rest)
 	if err != nil {
 		return nil, err

@@ -3,8 +3,10 @@ package replica
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	ledgerstate "github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -18,20 +20,29 @@ func (r *Replica) Certified() <-chan struct{} { return r.proved.Next() }
 
 // Reach waits until the certified state is at least at this height.
 func (r *Replica) Reach(ctx context.Context, height uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for {
-		changed := r.Certified()
+	hasReached := func() bool {
 		r.mu.Lock()
-		reached := r.certified != nil && r.certified.at.Height >= height
-		r.mu.Unlock()
-		if reached {
-			return nil
-		}
-		if !wait.On(ctx, changed) {
-			return ErrNotCurrent
+		defer r.mu.Unlock()
+		return r.certified != nil && r.certified.at.Height >= height
+	}
+	if !await(ctx, &r.proved, patience, hasReached) {
+		return ErrNotCurrent
+	}
+	return nil
+}
+
+// await looks now and at each signal, and reports whether it has found what it waits for in time.
+func await(ctx context.Context, signal *wait.Signal, within time.Duration, look func() (found bool)) bool {
+	for changed, timeout := signal.Next(), time.After(within); !look(); changed = signal.Next() {
+		select {
+		case <-changed:
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
 		}
 	}
+	return true
 }
 
 // Reading is what a function has read from the certified state.
@@ -94,11 +105,8 @@ func (g *Reading) StateProofSince(epoch uint32) (*wire.StateProof, error) {
 func (g *Reading) Record(key string) ([]byte, error) { return g.tree.Get([]byte(key)) }
 
 // Keys returns the keys of what has been read so far.
-func (g *Reading) Keys() (keys []string) {
-	for _, key := range g.keys.Keys() {
-		keys = append(keys, string(key))
-	}
-	return keys
+func (g *Reading) Keys() []string {
+	return lists.Map(g.keys.Keys(), func(key []byte) string { return string(key) })
 }
 
 // Mark remembers records, to tell cheaply whether an answer that rests on them still stands.

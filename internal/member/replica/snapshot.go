@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
@@ -73,12 +72,7 @@ func (r *Replica) Recent(height uint64) *wire.Checkpoint {
 	if certificate, _ := r.storedCertificate(); certificate != nil && certificate.Checkpoint.GetHeight() == height {
 		return certificate.Checkpoint // which may be from before this start
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.recent, func(s *state) bool { return s.at.Height == height }); i >= 0 {
-		return r.recent[i].at
-	}
-	return nil
+	return r.recentAt(height)
 }
 
 // Restore fills an empty database with the state at a checkpoint that is known to be true, from the parts

@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
@@ -48,25 +50,15 @@ func (w watchers) remove(keys []string, changed chan struct{}) {
 	}
 }
 
-func (w watchers) wake(key string) {
-	for changed := range w[key] {
-		wait.Nudge(changed)
-	}
-}
-
 // wakeWatchers wakes the watchers of every record that was written between two heights. The caller holds the lock.
 func (r *Replica) wakeWatchers(from, to uint64) {
-	if r.recent[0].at.Height > from+1 { // it no longer knows what some of those blocks wrote
-		for key := range r.watchers {
-			r.watchers.wake(key)
-		}
-		return
+	written, known := r.writtenBetween(from, to)
+	if !known {
+		written = slices.Collect(maps.Keys(r.watchers))
 	}
-	for _, s := range r.recent {
-		if from < s.at.Height && s.at.Height <= to {
-			for _, key := range s.written {
-				r.watchers.wake(key)
-			}
+	for _, key := range written {
+		for changed := range r.watchers[key] {
+			wait.Nudge(changed)
 		}
 	}
 }

@@ -154,6 +154,7 @@ func (r *Replica) quorumFor(p *poll) (notAhead []*wire.SignedHeight) {
 }
 
 func (r *Replica) ping(p *poll) {
+	isFirst := p.pinged.IsZero()
 	p.pinged = time.Now()
 	if own := r.answer(1<<len(p.asked.Question.GetSeen()) - 1); own != nil { // it asks only about what it holds
 		if p.asked.Question != nil && p.asked.Roster == r.latest().at.Roster {
@@ -161,7 +162,16 @@ func (r *Replica) ping(p *poll) {
 		}
 		p.record(own)
 	}
-	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce, Question: p.asked.Question}}})
+	ping := &wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce, Question: p.asked.Question}}}
+	if isFirst {
+		r.Peers.Broadcast(ping)
+		return
+	}
+	for _, member := range identity.PastAndPresent(r.latest().membership.Roster) {
+		if p.answers[member.Id] == nil { // or a member that is slow would have each of its peers sign again and again
+			r.Peers.Send(member.Id, ping)
+		}
+	}
 }
 
 // answer returns what this member would tell a poll now, unsigned, or nil if it may tell nothing. It needs mu.

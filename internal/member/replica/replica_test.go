@@ -277,3 +277,19 @@ func TestOpenRefusesAnotherConsortiumsData(t *testing.T) {
 		t.Error("a member opened another consortium's data")
 	}
 }
+
+func TestAPollAsksAgainOnlyThoseWhoHaveNotAnswered(t *testing.T) {
+	n := newNetwork(t)
+	r := n.replicas[0]
+	n.notes = nil
+	p, _ := r.joinPoll(nil)
+	n.deliver(0) // the ping to member 1
+	n.deliver(len(n.notes) - 1)
+	n.notes = nil
+	r.mu.Lock()
+	r.ping(p)
+	r.mu.Unlock()
+	if len(n.notes) != 2 || n.notes[0].to != 2 || n.notes[1].to != liar {
+		t.Errorf("it sent %v", n.notes)
+	}
+}

@@ -3,6 +3,7 @@ package teamcmd
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -59,7 +60,7 @@ func (a *app) receipt() *cobra.Command {
 		fetch := c.Receipt
 		if *short {
 			fetch = c.ShortReceipt
-		} else if *withInference {
+		} else if *withInference || hasInference(c, cmp.Or(*out, fmt.Sprintf("%s-%d.receipt", status.Score.Challenge, status.Score.Tally))) {
 			fetch = c.ReceiptWithInference
 		}
 		fetched, err := fetch(ctx, status.ID)
@@ -73,6 +74,17 @@ func (a *app) receipt() *cobra.Command {
 		return a.Print(saved, saved.write)
 	})
 	return cmd
+}
+
+// hasInference reports whether a file is a receipt with its proofs of inference, which the one that replaces it must then have too.
+func hasInference(c *cli.Connection, path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{})
+	return err == nil && earlier.Score.InferenceProved && !earlier.WithoutInference
 }
 
 func modelFlag(cmd *cobra.Command) *string {

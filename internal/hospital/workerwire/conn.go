@@ -9,10 +9,8 @@ import (
 	"strings"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
@@ -97,20 +95,6 @@ func (f *Form) Parse() (form.Form, error) {
 	if f.GetTally() == nil || f.Spec == nil || f.Enrolment == nil {
 		return form.Form{}, errors.New("the form is not whole")
 	}
-	key, err := parseKey(f.Key)
+	key, err := form.ParseKey(f.Key)
 	return form.Form{Consortium: f.Consortium, Tally: f.Tally, Spec: f.Spec, Enrolment: f.Enrolment, Key: key}, err
-}
-
-// keys has those that were parsed last, since each makes a table of 200 kB when it first encrypts.
-var keys, _ = lru.New[string, *tally.Key](4) // it fails only for a size below 1
-
-func parseKey(encoded []byte) (*tally.Key, error) {
-	if key, known := keys.Get(string(encoded)); known {
-		return key, nil
-	}
-	key, err := tally.ParseKey(encoded)
-	if err == nil {
-		keys.Add(string(encoded), key)
-	}
-	return key, err
 }

@@ -11,8 +11,6 @@
 package centred
 
 import (
-	"math/big"
-
 	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 )
@@ -88,7 +86,7 @@ func (r Round) Class(spreads [2]int64) (class int) {
 func (r Round) Choose(counts []int64, sigma uint32, hospitals int, records uint64) (top int, weight uint64) {
 	const whole = 1 << (Classes / classesInAHalving)
 	// A count under two deviations is taken as 0. Otherwise the noise of the empty classes would pass for lost weight.
-	least := root(product(4, int64(hospitals), int64(sigma), int64(sigma)), 1)
+	least := int64(privacy.Root(1, 4, uint64(hospitals), uint64(sigma), uint64(sigma)))
 	for r.Top = 0; ; r.Top++ {
 		var lost uint64
 		for class, count := range counts {
@@ -108,9 +106,9 @@ func (r Round) Choose(counts []int64, sigma uint32, hospitals int, records uint6
 // √(cut/K) long. Rounding their losses up adds at most √K, and rounding the mean down as much again.
 func (r Round) Sensitivity() uint64 {
 	if !r.Weighed {
-		return uint64(root(product(2, privacy.StudyUnit, privacy.StudyUnit), 1))
+		return privacy.Root(1, 2, privacy.StudyUnit, privacy.StudyUnit)
 	}
-	return uint64(root(product(4, r.Cut(r.Top)), int64(r.Finalists)) + root(product(4, int64(r.Finalists)), 1))
+	return privacy.Root(uint64(r.Finalists), 4, uint64(r.Cut(r.Top))) + privacy.Root(1, 4, uint64(r.Finalists))
 }
 
 // Sigma returns the noise that each of so many hospitals adds, if the round may cost so much against any one of them.
@@ -128,21 +126,4 @@ func (r Round) Cost(sigma uint32, hospitals int) uint64 {
 func (r Round) Signed(plaintexts []uint64, sigma uint32, hospitals int, records uint64) []int64 {
 	middle := int64(uint64(hospitals)*privacy.GaussianWidth(sigma).Mean() + r.offset(records))
 	return lists.Map(plaintexts, func(plaintext uint64) int64 { return int64(plaintext) - middle })
-}
-
-func product(factors ...int64) *big.Int {
-	p := big.NewInt(1)
-	for _, factor := range factors {
-		p.Mul(p, big.NewInt(factor))
-	}
-	return p
-}
-
-// root returns √(above/below), rounded up. It changes above.
-func root(above *big.Int, below int64) int64 {
-	if above.Sign() == 0 {
-		return 0
-	}
-	above.Sub(above, big.NewInt(1)).Div(above, big.NewInt(below))
-	return above.Sqrt(above).Int64() + 1
 }

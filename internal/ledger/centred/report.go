@@ -47,7 +47,7 @@ func (r Round) scale() (most, unit uint64) {
 func (r Round) MostAdjusted(withdrawals uint64) uint64 {
 	most, _ := r.scale()
 	if r.Weighed {
-		most = min(most, uint64(root(product(2, r.Cut(r.Top)), int64(r.Finalists)))+1)
+		most = min(most, privacy.Root(uint64(r.Finalists), 2, uint64(r.Cut(r.Top)))+1)
 	}
 	return withdrawals * most
 }

@@ -88,6 +88,16 @@ func divideUp(above, below *big.Int) *big.Int {
 	return above.Add(above, below).Sub(above, big.NewInt(1)).Div(above, below)
 }
 
+// Root returns the square root of a product over a divisor, rounded up.
+func Root(divisor uint64, factors ...uint64) uint64 {
+	square := divideUp(product(factors...), product(max(divisor, 1)))
+	root := new(big.Int).Sqrt(square).Uint64()
+	if product(root, root).Cmp(square) < 0 {
+		root++
+	}
+	return root
+}
+
 func (w Width) studyCost(tables, hospitals int) uint64 {
 	return gaussianCost(product(2, uint64(tables), StudyUnit, StudyUnit), uint64(w.Stated()), hospitals-1)
 }
@@ -95,11 +105,7 @@ func (w Width) studyCost(tables, hospitals int) uint64 {
 // studyForSums leaves the sums as they are, since a record's steps are fine enough.
 func (w Width) studyForSums(moved int, steps uint64, tables int) Width {
 	sigma := uint64(w.Stated())
-	variance := divideUp(product(uint64(moved), steps, steps, sigma, sigma), product(2, uint64(tables), StudyUnit, StudyUnit))
-	least := new(big.Int).Sqrt(variance).Uint64()
-	if product(least, least).Cmp(variance) < 0 {
-		least++
-	}
+	least := Root(2*uint64(tables)*StudyUnit*StudyUnit, uint64(moved), steps, steps, sigma, sigma)
 	return Width(min(max(least, MinStudySigma), maxStudySigma)) | gaussian
 }
 

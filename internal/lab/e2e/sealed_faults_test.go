@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -25,17 +27,20 @@ func TestASealedFinalKeepsItsPromisesUnderFaultsAndLoad(t *testing.T) {
 	if *finalSeed == 0 {
 		t.Skip("run make test-final")
 	}
-	for _, name := range []string{"alone", "after a board"} {
-		t.Run(name, func(t *testing.T) { sealedFinalUnderFaults(t, name != "alone") })
+	for _, name := range []string{"alone", "after a board", "alone and centred", "after a board and centred"} {
+		t.Run(name, func(t *testing.T) {
+			sealedFinalUnderFaults(t, strings.Contains(name, "board"), strings.Contains(name, "centred"))
+		})
 	}
 }
 
-func sealedFinalUnderFaults(t *testing.T, hasBoard bool) {
+func sealedFinalUnderFaults(t *testing.T, hasBoard, isCentred bool) {
 	const hospitals, teams = 11, 5
 	k, first := newTask("sepsis", hospitals).withDefaults(), time.Now().Add(time.Minute).Truncate(time.Second)
 	seal(k.file, teams, first)
 	k.file.Silence, k.file.Stall, k.file.FinalPatience = "3s", "10s", finalPatience.String()
 	k.file.Noise.Withdrawals, k.file.Subgroups = 10, []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
+	k.file.CentredRound = isCentred
 	plan := k.plan()
 	if hasBoard {
 		k.file.Leaderboard, k.file.SealedFinal, k.file.Noise.ScoresPerTeam = nil, new(true), 4
@@ -87,6 +92,11 @@ func sealedFinalUnderFaults(t *testing.T, hasBoard bool) {
 				c.succeed("", "hospital", "audit", fmt.Sprint(r.Tally), "--config", n.Config())
 			}
 		}
+	}
+	if round := lt.Must(c.Client.Final(c.ctx, "sepsis")).Round; round != nil {
+		t.Log("the round's steps are", lists.Map(round.Steps, (*wire.Tally).GetStep))
+	} else if isCentred && len(final.Tallies) == teams {
+		t.Error("the final has no centred round")
 	}
 	for i, own := range told {
 		if own.counts != 0 && !slices.Contains(final.Teams, everyone[i].Name) {

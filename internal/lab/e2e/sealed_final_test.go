@@ -41,7 +41,14 @@ func (c *cluster) waitFinal(name string, finalists int) []board.Ranked {
 	checked := 0
 	b, err := c.newClient().WaitFinal(c.ctx, name, func(words string) { c.t.Log(words) }, func(*client.Receipt) error { checked++; return nil })
 	ok(c.t, err)
-	if len(b.Groups) != 1 || len(b.Scores) != finalists || checked != finalists {
+	steps, leastSpent := 0, 0.99
+	if b.Centred != nil {
+		steps = len(b.Centred.Published)
+	}
+	if steps == 1 { // the spare, and no lengths
+		leastSpent -= 0.05
+	}
+	if len(b.Groups) != 1 || len(b.Scores) != finalists || checked != finalists+steps {
 		c.t.Fatalf("%s has %d scores in %d groups, and %d receipts were checked", name, len(b.Scores), len(b.Groups), checked)
 	}
 	for _, r := range b.Groups[0].Scores {
@@ -49,7 +56,7 @@ func (c *cluster) waitFinal(name string, finalists int) []board.Ranked {
 			c.t.Errorf("in %s, %s has the rank %d, because %q, with %+v", name, r.Team, r.Rank, r.NotRanked, r.Privacy)
 		}
 	}
-	if b.Privacy.ShareSpent < 0.99 || b.Privacy.ShareSpent > 1 {
+	if b.Privacy.ShareSpent < leastSpent || b.Privacy.ShareSpent > 1 {
 		c.t.Errorf("in %s, %s", name, b.Privacy)
 	}
 	return b.Groups[0].Scores

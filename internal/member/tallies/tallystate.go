@@ -81,7 +81,9 @@ type heldReport struct {
 	done                    chan struct{}
 	err                     error // set before done is closed
 
-	batchHandle *batchHandle // under the tally state's lock
+	// These are under the tally state's lock.
+	batchHandle *batchHandle
+	isDeferred  bool
 }
 
 // passed is the channel of every report that has passed, since a queue can hold hundreds of thousands.

@@ -31,7 +31,6 @@ func (s *step) forget(member uint32) {
 				return false
 			}
 			remove(&c.Vouchers, member)
-			remove(&c.WithoutInference, member)
 			// Nothing shows which of them said that it has no coin, so then all vouch again.
 			return len(c.Vouchers) == 0 || c.SaidWithoutCoin > 0
 		})

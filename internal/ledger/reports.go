@@ -103,20 +103,23 @@ func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 		return false
 	}
 	if t.Seal != nil {
-		return !ref.WithoutInference && s.vouchLate(member, hospital, duty, t)
+		return s.vouchLate(member, hospital, duty, t)
 	}
 	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	if !isNews(progress, member, ref) {
 		return false
 	}
 	candidate := findOrPropose(progress, ref)
-	addVoucher(candidate, member, ref)
+	candidate.Vouchers = append(candidate.Vouchers, member)
+	if ref.WithoutCoin {
+		candidate.SaidWithoutCoin++
+	}
 	s.countIfVouched(candidate, hospital, duty, t)
 	return true
 }
 
 func (s *step) countIfVouched(candidate *wire.Candidate, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
-	if len(candidate.Vouchers) >= s.quorum && Checkers(candidate) > s.faulty {
+	if len(candidate.Vouchers) >= s.quorum {
 		candidate.Counted = true
 		s.stirredTallies[t.Number] = true
 		s.delivered(hospital, duty, t)
@@ -131,7 +134,7 @@ func isNews(progress *wire.Progress, member uint32, ref *wire.ReportRef) bool {
 		return false
 	}
 	if known := withHash(rivals, ref.Hash); known != nil {
-		return !slices.Contains(known.Vouchers, member) || completes(known, member, ref)
+		return !slices.Contains(known.Vouchers, member)
 	}
 	return !slices.ContainsFunc(rivals, func(rival *wire.Candidate) bool { return rival.Vouchers[0] == member })
 }

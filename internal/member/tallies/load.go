@@ -23,8 +23,6 @@ const (
 	toleratedLack = 200 * time.Millisecond
 	greatestLack  = 8 * toleratedLack
 	lackHalfLife  = 2 * time.Second
-	// A member is behind once checks have waited for a core for risingQueue without a break, and stays so for behindFor. After standingQueue it is starved.
-	risingQueue, behindFor, standingQueue = 500 * time.Millisecond, 5 * time.Second, 2 * time.Second
 
 	// With fewer tallies than this there is no queue, only waits for someone.
 	shortQueue = 8
@@ -53,11 +51,10 @@ const (
 // and is what a team needs before a deadline.
 // Its zero value is ready, and it is safe for concurrent use.
 type load struct {
-	mu       sync.Mutex
-	lack     time.Duration // how much longer checking has taken than it may
-	lackAt   time.Time
-	behindAt time.Time     // when it last had a rising queue
-	spent    time.Duration // by all the threads that check, as of lackAt, and forgotten like the lack
+	mu     sync.Mutex
+	lack   time.Duration // how much longer checking has taken than it may
+	lackAt time.Time
+	spent  time.Duration // by all the threads that check, as of lackAt, and forgotten like the lack
 
 	queue  int           // tallies that hospitals are working on
 	waited time.Duration // by the middle one of them
@@ -82,9 +79,6 @@ func (l *load) checked(reports int, needed, took, backlog time.Duration) {
 	l.window.checked += reports
 	if backlog == 0 {
 		l.window.checked += (growth - 1) * reports
-	}
-	if backlog > risingQueue {
-		l.behindAt = time.Now()
 	}
 	lacked := took - starvedBelow*needed
 	if backlog > standingQueue {
@@ -117,12 +111,6 @@ func (l *load) isStarved() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.starved()
-}
-
-func (l *load) isBehind() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.starved() || time.Since(l.behindAt) < behindFor
 }
 
 // follow notes the queue's length, and how long it makes a tally wait. It is for each review.

@@ -186,7 +186,6 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r.commitments.forget(number, d.forgetCounted(progress))
-	r.wantCheckers(d, progress, wanted)
 	for from := 0; from < len(progress.Candidates); {
 		rivals := ledger.Candidates(progress, progress.Candidates[from].Seat)
 		r.wantCandidates(d, rivals, wanted)
@@ -196,9 +195,8 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 		if !wait.Closed(held.done) || !held.batchHandle.lapsed() || ledger.Counted(progress, held.seat) != nil {
 			continue
 		}
-		c := candidateFor(progress, held.seat, hash)
-		if !slices.Contains(c.GetVouchers(), r.Replica.Self()) || (!held.isDeferred && slices.Contains(c.GetWithoutInference(), r.Replica.Self())) {
-			ref := &wire.ReportRef{Tally: number, Seat: held.seat, Hash: slices.Clone(hash[:]), NoiseWidth: held.width, AskedAgain: held.askedAgain, WithoutCoin: held.withoutCoin, WithoutInference: held.isDeferred}
+		if !slices.Contains(candidateFor(progress, held.seat, hash).GetVouchers(), r.Replica.Self()) {
+			ref := &wire.ReportRef{Tally: number, Seat: held.seat, Hash: slices.Clone(hash[:]), NoiseWidth: held.width, AskedAgain: held.askedAgain, WithoutCoin: held.withoutCoin}
 			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{ref}})
 		}
 	}

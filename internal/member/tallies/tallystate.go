@@ -81,9 +81,7 @@ type heldReport struct {
 	done                    chan struct{}
 	err                     error // set before done is closed
 
-	// These are under the tally state's lock.
-	batchHandle *batchHandle
-	isDeferred  bool
+	batchHandle *batchHandle // under the tally state's lock
 }
 
 // passed is the channel of every report that has passed, since a queue can hold hundreds of thousands.

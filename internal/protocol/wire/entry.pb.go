@@ -4443,16 +4443,15 @@ func (x *TwoCommitments) GetSecond() *Signed {
 }
 
 type ReportRef struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Tally            uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Seat             uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Hash             []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	NoiseWidth       uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`                     // that the report names
-	AskedAgain       uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"`                   // likewise
-	WithoutCoin      bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"`                  // the tally is sampled, and this report proves every record instead
-	WithoutInference bool                   `protobuf:"varint,3000,opt,name=without_inference,json=withoutInference,proto3" json:"without_inference,omitempty"` // the member has yet to check its proof of inference
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`    // that the report names
+	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"`  // likewise
+	WithoutCoin   bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // the tally is sampled, and this report proves every record instead
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRef) Reset() {
@@ -4523,13 +4522,6 @@ func (x *ReportRef) GetAskedAgain() uint32 {
 func (x *ReportRef) GetWithoutCoin() bool {
 	if x != nil {
 		return x.WithoutCoin
-	}
-	return false
-}
-
-func (x *ReportRef) GetWithoutInference() bool {
-	if x != nil {
-		return x.WithoutInference
 	}
 	return false
 }
@@ -6643,7 +6635,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04path\x18\xd5\x16 \x01(\fR\x04path\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
-	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\xdd\x01\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\xaf\x01\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
@@ -6652,8 +6644,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"noiseWidth\x12 \n" +
 	"\vasked_again\x18\xb4\x10 \x01(\rR\n" +
 	"askedAgain\x12!\n" +
-	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\x12,\n" +
-	"\x11without_inference\x18\xb8\x17 \x01(\bR\x10withoutInference\"L\n" +
+	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +

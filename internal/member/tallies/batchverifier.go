@@ -22,8 +22,6 @@ const (
 	smallBatch = 8
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
-	// A member is starved once checks have been waiting for a core for so long without a break.
-	standingQueue = 2 * time.Second
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.

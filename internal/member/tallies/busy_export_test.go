@@ -50,3 +50,13 @@ func (w *Worker) CheckDueInferences() bool {
 	}
 	return len(batch) > 0
 }
+
+// Starve puts a worker in the state that a standing queue of checks does, for good.
+func (w *Worker) Starve() {
+	w.load.mu.Lock()
+	defer w.load.mu.Unlock()
+	w.load.lack, w.load.lackAt = greatestLack, time.Now().Add(time.Minute)
+}
+
+// ReserveRank is reserveRank.
+func (w *Worker) ReserveRank(number uint64) int { return w.reserveRank(number) }

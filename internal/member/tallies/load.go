@@ -23,6 +23,8 @@ const (
 	toleratedLack = 200 * time.Millisecond
 	greatestLack  = 8 * toleratedLack
 	lackHalfLife  = 2 * time.Second
+	// A queue is standing once checks have waited for a core for so long without a break.
+	standingQueue = 2 * time.Second
 
 	// With fewer tallies than this there is no queue, only waits for someone.
 	shortQueue = 8

@@ -48,6 +48,7 @@ type tallyState struct {
 	reports     map[blobs.Hash]*heldReport
 	seats       map[uint32]int // how many of those each seat has
 	forgotten   []bool         // by seat: see notes.go
+	hasStoodBy  bool           // see reserves.go
 	accumulator *tally.Accumulator
 	accumulated map[uint32]blobs.Hash // by seat: the reports on the accumulator
 	sum         *tally.Sum            // of those, once they are the seal's

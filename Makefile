@@ -159,15 +159,15 @@ test-py-figures: package
 test-py-rest: package
 	$(PYTEST) $(addprefix --ignore ,$(FIGURE_TESTS)) python
 
-# The other tests have pinned packages. These have what pip gives a team today, and CatBoost.
+# The other tests have pinned packages. These have what pip gives a team today, with CatBoost and highdicom.
 TODAY := .cache/today
 .PHONY: test-today
 test-today: package
 	test -x $(TODAY)/bin/pip || $(PYTHON) -m venv $(TODAY)
 	sed -n 's/^Requires-Dist: //p' $(PACKAGE)/tallyboard-*.dist-info/METADATA >$(TODAY)/requirements.txt
 	$(TODAY)/bin/pip install --quiet --disable-pip-version-check --upgrade --upgrade-strategy eager -r $(TODAY)/requirements.txt \
-		catboost lightgbm pytest pytest-timeout scikit-survival xgboost-cpu
-	$(subst $(VENV),$(TODAY),$(PYTEST)) $(addprefix python/tests/,test_curves.py test_ordinary_models.py test_statements.py)
+		catboost highdicom lightgbm pytest pytest-timeout scikit-survival xgboost-cpu
+	$(subst $(VENV),$(TODAY),$(PYTEST)) $(addprefix python/tests/,test_curves.py test_ordinary_models.py test_segmentations.py test_statements.py)
 
 # Every estimator of scikit-learn, XGBoost and LightGBM, through real nodes. It takes about an hour.
 .PHONY: test-estimators

@@ -126,3 +126,9 @@ def test_a_bare_array_lies_on_a_file_only_if_that_is_stated() -> None:
             outlined(scan, mask)
     for scan, mask, _ in outlined("t1.nii", LESION.T, aligned=["mask"]), outlined("bare.npy", LESION):
         assert np.array_equal(scan, mask)
+
+
+def test_an_rtstruct_is_refused_with_the_way_to_convert_it(files: None) -> None:
+    dicom("outlines.dcm", LESION[0], Modality="RTSTRUCT")
+    with pytest.raises(tallyboard.SetupError, match=r"row 1, column mask: an RTSTRUCT file .* plastimatch convert"):
+        outlined("series", "outlines.dcm")

@@ -27,6 +27,7 @@ with as many scores as half of those records can afford, or else none, and ends 
 	flags.Uint64Var(&p.Records, "records", 0, "how many test records there are in all, over all hospitals")
 	flags.Float64Var(&p.Prevalence, "prevalence", 0, prevalenceUsage)
 	flags.Uint32Var(&p.Teams, "teams", 0, "the most teams that you will invite")
+	flags.Uint32Var(&p.Scores, "scores", 0, "the most scores that a team needs, such as 1 to validate one model (default: as many as the records afford)")
 	flags.IntVar(&p.Hospitals, "hospitals", 0, "how many hospitals you expect (default 20)")
 	flags.StringVar(&p.Target, "target", "class", "the `KIND` of target: class (one of two), classes (one of more), labels, time, number or mask")
 	closes := flags.String("closes", "", "the `TIME` at which it closes, with its zone")

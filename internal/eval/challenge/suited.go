@@ -80,6 +80,9 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 	if scores < fundedScores && scores*noise.Teams >= privacy.FewestScores {
 		noise.FundPerTeam = min(usualFund, scores)
 	}
+	if scores*noise.Teams == 1 { // no later score could leave a patient out, and the bound for withdrawals would only blur this one
+		noise.Withdrawals = 0
+	}
 	f.Noise, f.RankBy, f.ExpectedRecords = &noise, rankBy, p.Records
 	written, _ := noise.MarshalTOML()
 	lines := []string{fmt.Sprint("expected_records = ", p.Records), fmt.Sprintf("noise = %s", written)}
@@ -91,6 +94,9 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 	spec, err := f.Spec()
 	if err != nil {
 		return nil
+	}
+	if spec.Noise.Study && spec.ProofSample != 0 && len(spec.Shape) == 0 && p.Records <= UsualRecords { // so few scores on a table can afford that
+		lines = append(lines, `proof_sample = "all"`)
 	}
 	forecast, err := NewForecast(spec, p)
 	if err != nil {

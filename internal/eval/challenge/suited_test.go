@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/BurntSushi/toml"
+
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
 func planFor(kind string, records uint64, prevalence float64, teams uint32) Plan {
-	return Plan{Population{Records: records, Hospitals: 7, Prevalence: prevalence}, kind, teams, &Time{time.Date(2030, 6, 1, 17, 0, 0, 0, time.UTC)}}
+	return Plan{Population{Records: records, Hospitals: 7, Prevalence: prevalence}, kind, teams, &Time{time.Date(2030, 6, 1, 17, 0, 0, 0, time.UTC)}, 0}
 }
 
 func TestTheTemplateGivesALeaderboardOnlyWhereTheRecordsAffordOne(t *testing.T) {
@@ -120,5 +122,22 @@ func TestTheForecastOfANumberGoesByTheSamplesTruths(t *testing.T) {
 	truths, lacksOne := f.Truths(spec)
 	if o := lt.Must(NewForecast(spec, Population{Records: 22_765, Hospitals: 7, Prevalence: 0.1, Truths: truths})).Board; lacksOne || o.Suits || o.Ranks == "all" || o.Spread > 0.01 {
 		t.Errorf("got %+v", o)
+	}
+}
+
+func TestAStudyOfOneScoreLeavesNothingToMisreport(t *testing.T) {
+	plan := planFor("class", 22765, 0.12, 1)
+	plan.Scores = 1
+	text, _, err := plan.Template()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var f File
+	if _, err := toml.Decode(text, &f); err != nil {
+		t.Fatal(err)
+	}
+	f.Organiser, f.OrganiserKey = "", strings.Repeat("00", 32)
+	if spec, err := f.Spec(); err != nil || spec.Noise.ScoresPerTeam != 1 || !spec.Noise.Study || spec.Noise.Withdrawals != 0 || spec.ProofSample != 0 {
+		t.Errorf("got %v, %v", spec, err)
 	}
 }

@@ -40,7 +40,8 @@ type Plan struct {
 	Population // its records are all that there are, for a leaderboard and a final together, and its hospitals may be 0
 	Target     string
 	Teams      uint32
-	Closes     *Time // nil if that is not yet known
+	Closes     *Time  // nil if that is not yet known
+	Scores     uint32 // the most that a team needs, or 0 for as many as the records afford
 }
 
 // NeedsPrevalence reports whether its kind of target has one.
@@ -83,13 +84,13 @@ func (p Plan) Template() (string, *Proposal, error) {
 		return "", nil, err
 	}
 	f.ExpectedPrevalence = p.Prevalence
-	half := p.Population
+	half, most := p.Population, cmp.Or(p.Scores, DefaultScoresPerTeam)
 	half.Records /= 2
-	terms, why := f.proposeBoard(half, slices.Compact([]string{spec.RankBy, "brier"}), DefaultScoresPerTeam), "afford a leaderboard. Each hospital enrols half of its patients as records, and the others as final_records"
+	terms, why := f.proposeBoard(half, slices.Compact([]string{spec.RankBy, "brier"}), most), "afford a leaderboard. Each hospital enrols half of its patients as records, and the others as final_records"
 	if p.Teams == 1 { // nobody is ranked, so it needs no final
 		f := f
 		f.Closes = nil
-		if alone := f.proposeBoard(p.Population, []string{spec.RankBy}, DefaultScoresPerTeam); alone != nil {
+		if alone := f.proposeBoard(p.Population, []string{spec.RankBy}, most); alone != nil {
 			terms, why, lines = alone, "afford one team so many scores, on all of them", append(lines, "final = false")
 		}
 	}

@@ -15,6 +15,7 @@ def challenge_template(
     prevalence: float | None = None,
     closes: datetime | None = None,
     hospitals: int | None = None,
+    scores: int | None = None,
     target: Literal["class", "classes", "labels", "time", "number", "mask"] = "class",
     progress: Progress | None = to_stderr,
 ) -> str:
@@ -25,7 +26,7 @@ def challenge_template(
     """
     plan = {"records": records, "teams": teams, "prevalence": prevalence, "hospitals": hospitals, "target": target}
     when = closes.isoformat() if isinstance(closes, datetime) else closes
-    return str(_program.run(_command("challenge template", closes=when, **plan), progress)["template"])
+    return str(_program.run(_command("challenge template", closes=when, scores=scores, **plan), progress)["template"])
 
 
 def check_challenge(

@@ -1,13 +1,16 @@
 package teamcmd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -36,6 +39,8 @@ type challengeInfo struct {
 	// Suspended says why an open challenge can give no score for now. Revoked names those of its hospitals that report no more.
 	Suspended string   `json:"suspended,omitempty"`
 	Revoked   []string `json:"revoked,omitempty"`
+	// Absent names those that owe reports, and that the ledger has stopped waiting for. Only "challenge show" finds them.
+	Absent []string `json:"absent,omitempty"`
 	// Excluded names those that are in no further sum, since sums under earlier rules exposed them or a hospital that they cover.
 	Excluded []string `json:"excluded,omitempty"`
 	// Amended has the time of each amendment, and Approvers the hospitals without whose approval no team joins.
@@ -114,6 +119,39 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	}
 	info.Outlook = score.OutlookOf(admitted.Spec, info.Records, nil)
 	return info, nil
+}
+
+// absentFrom returns the names for [challengeInfo.Absent].
+func absentFrom(ctx context.Context, c *cli.Connection, info *challengeInfo) ([]string, error) {
+	view, err := c.Consortium(ctx)
+	if err != nil {
+		return nil, err
+	}
+	agenda, err := view.Agenda()
+	absent, faulty := make([]string, len(info.Hospitals)), identity.Faulty(len(c.Trust().Cards()))
+	var reads errgroup.Group
+	reads.SetLimit(16)
+	for i, name := range info.Hospitals {
+		if !slices.Contains(agenda.GetOwing(), name) {
+			continue
+		}
+		reads.Go(func() error {
+			view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: name}})
+			if err != nil {
+				return err
+			}
+			hospital, err := view.Hospital(name)
+			if err != nil {
+				return err
+			}
+			if duty := ledger.DutyOn(hospital, form.TestPanel(info.Name)); duty != nil && ledger.Absent(hospital, duty, info.spec, faulty) {
+				absent[i] = name
+			}
+			return nil
+		})
+	}
+	err = cmp.Or(reads.Wait(), err)
+	return slices.DeleteFunc(absent, func(name string) bool { return name == "" }), err
 }
 
 // foresee says whom a panel of a later challenge on the same records would leave out if it opened now, and whether that leaves no cohort.
@@ -209,6 +247,9 @@ func (c *challengeInfo) write(w io.Writer) {
 	}
 	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
+	if len(c.Absent) > 0 {
+		fmt.Fprintf(w, "\tabsent, so that scores wait or leave them out; ask the operators of %s\n", cli.Few(c.Absent))
+	}
 	if len(c.Revoked) > 0 {
 		fmt.Fprintf(w, "\trevoked, and in no further score: %s\n", cli.Few(c.Revoked))
 	}
@@ -327,6 +368,11 @@ func (a *app) challengeShow() *cobra.Command {
 		}
 		if *withTerms {
 			info.Terms = wire.Encode(info.spec)
+		} else if !*asFile {
+			info.Absent, err = absentFrom(ctx, c, info)
+		}
+		if err != nil {
+			return err
 		}
 		if *asFile {
 			return a.Print(info, func(io.Writer) { a.Stdout.Write(info.Encode()) })

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 )
 
@@ -112,7 +113,7 @@ func TestTheGuideToAValidation(t *testing.T) {
 		}
 	}
 	ok(t, json.Unmarshal([]byte(read("paper/report.json")), &report))
-	if report.Score.InferenceProved || report.InferenceChecked || !strings.Contains(report.NotProved[0], "That any hospital ran the model") || report.Hash != fmt.Sprintf("%x", sha256.Sum256([]byte(read("study.receipt")))) {
+	if report.Score.InferenceProved || report.InferenceChecked || !strings.Contains(report.NotProved[0], "that any hospital ran the model") || report.Hash != fmt.Sprintf("%x", sha256.Sum256([]byte(read("study.receipt")))) {
 		t.Errorf("the report says %+v", report)
 	}
 	rows := ledgertest.Must(csv.NewReader(strings.NewReader(read("paper/report.csv"))).ReadAll())
@@ -158,4 +159,49 @@ func TestTheGuideToAValidation(t *testing.T) {
 	p.isRefused("tallyboard report short.receipt --out forged"+trust, "--allow-short")
 	p.shell("test ! -e forged && tallyboard report short.receipt --allow-short --out short" + trust + " && grep -q 'It is a short receipt' short/report.html")
 	p.shell("tallyboard report study.receipt" + trust + " && diff -r paper visits-1-report")
+}
+
+func TestARehearsalWarnsOfASiteThatHoldsMostOfASubgroup(t *testing.T) {
+	p := validator(t)
+	for site := 1; site < 5; site++ {
+		rows := predictions(site, 2000)
+		for i := 100; i < len(rows); i++ {
+			rows[i] = strings.Replace(rows[i], "female", markup, 1)
+		}
+		p.writePredictions(fmt.Sprintf("records/site-%d.csv", site), rows)
+	}
+	if output := p.shell("tallyboard up --challenge-file challenge.toml --records-dir records --check"); !regexp.MustCompile(`(?s)WARNING.*site-0.*75%.*female`).MatchString(output) {
+		t.Errorf("it printed:\n%s", output)
+	}
+}
+
+func TestAHospitalThatBlocksEveryScoreIsNamed(t *testing.T) {
+	k := newTask("sepsis", 6)
+	var monitor string
+	c := start(t, setup{tasks: []*task{k}, configure: func(c *local.Consortium, _ int, cfg *member.Config) (err error) {
+		cfg.Monitor, err = c.ClaimAddress()
+		monitor = cfg.Monitor
+		return err
+	}})
+	away := c.Hospitals[5]
+	awaitWait := func(pattern string) {
+		c.await(func() error {
+			if !regexp.MustCompile("(?m)^tallyboard_member_longest_collecting_seconds " + pattern).MatchString(c.bodyOf(monitor + "/metrics")) {
+				return fmt.Errorf("the longest wait is not %s", pattern)
+			}
+			return nil
+		})
+	}
+	away.Kill()
+	waiting := c.submit(k.linear(1))
+	c.held(waiting, "5 of 6 hospitals")
+	c.expect("ask the operators of "+away.Name+" with fewer than 10", "challenge", "show", "sepsis")
+	awaitWait("[1-9]")
+
+	c.restart(away)
+	c.scoreOver(6, waiting)
+	awaitWait("0$")
+	if shown, code := c.run("challenge", "show", "sepsis", "--trust", c.TrustFile()); code != 0 || strings.Contains(shown, "absent") {
+		t.Errorf("once it is back, the challenge is shown as:\n%s", shown)
+	}
 }

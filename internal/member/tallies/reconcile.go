@@ -84,7 +84,7 @@ func (w *Worker) startDecrypters(v *ledger.View, agenda *wire.Agenda) error {
 }
 
 func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
-	r.gauge(v.At(), agenda)
+	r.gauge(v, agenda)
 	r.unfollowed++
 	if r.unfollowed*reviewHospitals >= len(agenda.Owing) {
 		r.unfollowed = 0

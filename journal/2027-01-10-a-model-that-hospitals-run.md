@@ -29,10 +29,21 @@ These are the greatest errors from 32 bins alone, over a booster, a regression a
 | half by share, half by log odds | 0.0011 | 0.014 | 0.005 | 0.204 | 0.021 |
 | half by share, half by arcsine, to two digits | 0.0043 | 0.012 | 0.007 | 0.205 | 0.025 |
 | like that, without bins that expect hardly any outcome | 0.0043 | 0.092 | 0.004 | 0.088 | 0.018 |
-| **the same, but an edge at twice the last is always allowed** | 0.0043 | 0.044 | 0.004 | 0.053 | 0.018 |
+| the same, but an edge at twice the last is always allowed | 0.0043 | 0.044 | 0.004 | 0.053 | 0.018 |
+| **the same, reaching beyond the sample** | 0.0043 | 0.052 | 0.008 | 0.026 | 0.020 |
 
 Each bin adds noise, and one far from the centre adds most to the slope. By log odds that noise was twice as large at worst. Leaving out bins that expect no outcome was a wrong guess by itself: a model that is too sure has outcomes just there.
-With 16 bins the chosen edges give at worst 0.031 and 0.010.
+With 16 bins the chosen edges give at worst 0.10 and 0.013.
+
+All of that has a sample from the hospitals' own population, and the sample is usually the developer's. These are the greatest errors in the ratio, over the twelve boosters and regressions, once the sample's log odds are shifted:
+
+| the edges reach | sample 2 lower | 1 lower | 1 higher | noise in the slope, with no shift |
+| --- | --- | --- | --- | --- |
+| the sample's greatest risk | 1.09 | 0.14 | 0.07 | 0.10 |
+| **four times that, or half way to 1** | 0.15 | 0.03 | 0.06 | 0.13 |
+| eight times that, or 1 | 0.03 | 0.03 | 0.06 | 0.17 |
+
+The report's "without bins" holds the exact figure in every case.
 
 ## The report's figures
 
@@ -44,6 +55,15 @@ With exact counts the values are those of statsmodels and dcurves to 10⁻⁶, a
 
 The page shares the members' templates and charts. Executing those with Go's library took a team's program from 30.8 MB to 36.5, past its limit of 32, since the linker must then keep every method.
 So the filler of the stand-alone verifier learned fields, conditions and lists, and a test holds its page against the library's.
+
+## The same study's defects
+
+| defect | now |
+| --- | --- |
+| a rehearsal did not warn of a site with over 75% of a subgroup | It had been mended with the rule against one curious hospital, and has a test. |
+| a study of one score showed ±0.036 "if misreported" | Most of that was for withdrawals, which are secret, so only terms can remove it. The template takes `--scores 1`, and then allows none and proves every record. A rule for all studies would have overruled an organiser's `proof_sample` in running ones. |
+| RTSTRUCT gave a library's error | It is refused with a command of plastimatch, which gave back a test mask to the voxel. DICOM SEG is read by highdicom, by its segments' names. |
+| nothing named a hospital that blocked every score | `challenge show` does, and a gauge has the longest wait. A member stays ready, since restarts wait on that probe and would stop for a hospital. |
 
 ## What it takes
 

@@ -50,4 +50,4 @@ A clip that is narrow enough for 30 sites reports 0.047 where the truth is 0.119
 
 ## The choice
 
-It is left out, and the report says so, and that a pooled figure can hide large differences. A hospital sees its own result with `hospital results`, and may publish it.
+It is left out, and the report says so, and that a pooled figure can hide large differences. A hospital sees its own result with `hospital results`.

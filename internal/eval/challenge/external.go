@@ -58,7 +58,7 @@ func (f *File) setExternalModel(spec *wire.ChallengeSpec) error {
 const fewestRisks = 200
 
 // roundBins returns at most so many bins for some sorted risks. Their edges have two digits, since a report's net benefit is taken at each.
-// They lie half by quantile, for AUROC, and half by √r − √(1−r), along which a bin's width costs calibration about equally.
+// They lie half by quantile, for AUROC, and half by √r − √(1−r), along which a bin's width costs calibration about equally. That half reaches beyond the sample, since hospitals' patients may be sicker.
 // A team's bins would crowd at the top. journal/2027-01-10-a-model-that-hospitals-run.md has the measurements.
 func roundBins(risks []float32, most int, threshold float32) *wire.Bins {
 	upTo := func(edge float32) int { return sort.Search(len(risks), func(i int) bool { return risks[i] > edge }) }
@@ -69,14 +69,15 @@ func roundBins(risks []float32, most int, threshold float32) *wire.Bins {
 	for i, risk := range risks {
 		sums = append(sums, sums[i]+float64(min(max(risk, 0), 1)))
 	}
-	edges, passed, below, least, greatest := []float32{threshold}, 0, float32(0), risks[0], risks[len(risks)-1]
+	least, greatest := risks[0]/4, min(4*risks[len(risks)-1], (1+risks[len(risks)-1])/2)
+	edges, passed, below := []float32{threshold}, 0, float32(0)
 	for per := 1_000_000; per >= 100; per /= 10 {
 		for digits := 10; digits < 100; digits++ {
 			edge := float32(digits) / float32(per)
 			last := upTo(edge)
 			share := (float64(last)/float64(len(risks)) + (along(edge)-along(least))/(along(greatest)-along(least))) / 2
 			// A narrow bin in which hardly any outcome is expected would only add noise, most of all to the slope.
-			matters := edge >= 2*below || 256*(sums[last]-sums[upTo(below)]) > sums[len(risks)]
+			matters := edge >= 2*below || last == len(risks) || 256*(sums[last]-sums[upTo(below)]) > sums[len(risks)]
 			if steps := int(share * float64(most-1)); edge < greatest && steps > passed && matters {
 				edges, passed, below = append(edges, edge), steps, edge
 			}

@@ -121,3 +121,22 @@ func TestRoundBinsFitAnySample(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundBinsSuitPatientsWhoAreSickerThanTheSample(t *testing.T) {
+	r, sample := rand.New(rand.NewPCG(35, 2)), make([]float32, 1000)
+	draw := func(centre float64) float32 { return float32(1 / (1 + math.Exp(-centre-0.5*r.NormFloat64()))) }
+	for i := range sample {
+		sample[i] = draw(-4)
+	}
+	slices.Sort(sample)
+	bins := roundBins(sample, 32, 0.5)
+	var exact, binned float64
+	for range 10_000 {
+		risk := draw(-2.5)
+		bin, _ := slices.BinarySearch(bins.Edges, risk)
+		exact, binned = exact+float64(risk), binned+float64(bins.Risks[bin])
+	}
+	if math.Abs(binned/exact-1) > 0.02 {
+		t.Errorf("%.0f outcomes are expected, and in the bins %.0f", exact, binned)
+	}
+}

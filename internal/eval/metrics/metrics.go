@@ -11,7 +11,6 @@
 package metrics
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -84,14 +83,6 @@ type Metrics struct {
 	// score, and the second names those of which only the interval should be relied on.
 	Unranked map[string]string `json:"unranked,omitempty"`
 	Blurred  []string          `json:"blurred,omitempty"`
-}
-
-// WhyMissing says why the named figure is not given, in words that follow "because". It is empty if the figure is given.
-func (m *Metrics) WhyMissing(name string) string {
-	if m.Named(name) != nil {
-		return ""
-	}
-	return cmp.Or(m.LeftOut[name], noDivisor)
 }
 
 func exactSamples(matrix, histogram [][]uint64, bins *binning.Bins) map[source]samples {

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -17,12 +18,12 @@ type Estimate struct {
 	Interval *Interval
 	// Unbinned holds the figure of the same model without its bins.
 	Unbinned   *Interval
-	WhyMissing string
+	WhyMissing string // in words that follow "because"
 }
 
 // Estimate returns one of the figures.
 func (m *Metrics) Estimate(metric *Metric) Estimate {
-	e := Estimate{Metric: metric, WhyMissing: m.WhyMissing(metric.Name)}
+	e := Estimate{Metric: metric, WhyMissing: cmp.Or(m.LeftOut[metric.Name], noDivisor)}
 	if value := *metric.field(m); value != nil {
 		e.Defined, e.Value, e.WhyMissing = true, *value, ""
 	}

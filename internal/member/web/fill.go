@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // fill executes a template for the pages that a team's program writes. The library would call methods by name, so the linker
@@ -66,7 +67,7 @@ func fill(name string, data any, paths ...string) []byte {
 }
 
 var fillersFunctions = map[string]any{
-	"blocks": blocks, "capital": capital, "count": count, "figure": figure, "plural": plural,
+	"blocks": blocks, "capital": capital, "count": score.Grouped, "figure": figure, "plural": plural,
 	"index": func(ends *metrics.Interval, end int) float64 { return ends[end] },
 }
 

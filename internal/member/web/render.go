@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // page is what the layout needs.
@@ -53,7 +54,7 @@ func functions() template.FuncMap {
 	return template.FuncMap{
 		"asset":      assetURL,
 		"capital":    capital,
-		"count":      count,
+		"count":      score.Grouped,
 		"figure":     figure,
 		"heldBeside": ledger.HeldBeside,
 		"blocks":     blocks,
@@ -88,20 +89,11 @@ func capital(words string) string {
 	return string(unicode.ToUpper(first)) + words[size:]
 }
 
-// count writes any whole number that is not negative, with commas.
-func count(n any) string {
-	digits := fmt.Sprint(n)
-	for i := len(digits) - 3; i > 0; i -= 3 {
-		digits = digits[:i] + "," + digits[i:]
-	}
-	return digits
-}
-
 func plural(n any, noun string) string {
-	if count(n) == "1" {
+	if score.Grouped(n) == "1" {
 		return "1 " + noun
 	}
-	return count(n) + " " + noun + "s"
+	return score.Grouped(n) + " " + noun + "s"
 }
 
 func figure(value float64) string {

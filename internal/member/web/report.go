@@ -151,16 +151,10 @@ func (r *Report) WriteJSON(w io.Writer) error {
 
 // WriteCSV writes its figures.
 func (r *Report) WriteCSV(w io.Writer) error {
-	ends := func(i *metrics.Interval) []string {
-		if i == nil {
-			return []string{"", ""}
-		}
-		return []string{board.NumberCell(&i[0]), board.NumberCell(&i[1])}
-	}
 	rows := [][]string{{"column", "subgroup", "figure", "risk", "value", "low", "high", "enclosure_low", "enclosure_high", "left_out"}}
 	for _, f := range r.Figures {
 		cells := []string{board.TextCell(f.Column), board.TextCell(f.Subgroup), f.Figure, board.NumberCell(f.Risk), board.NumberCell(f.Value)}
-		rows = append(rows, slices.Concat(cells, ends(f.Interval), ends(f.Enclosure), []string{f.LeftOut}))
+		rows = append(rows, slices.Concat(cells, board.EndCells(f.Interval), board.EndCells(f.Enclosure), []string{f.LeftOut}))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -134,7 +135,7 @@ func wordsFor(s *score.Score, label string) *inWords {
 		return nil
 	}
 	positives, of := s.Matrix[1][0]+s.Matrix[1][1], uint64(1000)
-	if 10*s.ClassNoise() > float64(min(positives, sum(s.Matrix[0]))) {
+	if 10*s.ClassNoise() > float64(min(positives, lists.Sum(s.Matrix[0]))) {
 		return nil // the sentence has no interval, so it would pass noise off as fact
 	}
 	for of < s.Records && positives*of < 20*s.Records {
@@ -209,7 +210,7 @@ func byClass(s *score.Score) (rows []classRow) {
 		return nil
 	}
 	for i, c := range s.Metrics.Classes {
-		row := classRow{Name: s.Classes[i], Records: sum(s.Matrix[i])}
+		row := classRow{Name: s.Classes[i], Records: lists.Sum(s.Matrix[i])}
 		for _, name := range []string{"sensitivity", "specificity", "ppv", "f1"} {
 			e := c.Figures().Estimate(metrics.Find(name))
 			if s.Privacy.HasNoise() { // version 1 keeps no reason for a class
@@ -220,11 +221,4 @@ func byClass(s *score.Score) (rows []classRow) {
 		rows = append(rows, row)
 	}
 	return rows
-}
-
-func sum(counts []uint64) (total uint64) {
-	for _, n := range counts {
-		total += n
-	}
-	return total
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -41,7 +42,7 @@ func TestNaturalFrequencies(t *testing.T) {
 		"no positives": {[][]uint64{{4000, 1000}, {0, 0}}, inWords{Of: 5000, FalseAlarm: 1000}},
 		"both rounded": {[][]uint64{{0, 1001}, {0, 999}}, inWords{Of: 1000, With: 500, Found: 500, FalseAlarm: 500}},
 	} {
-		s := &score.Score{Classes: []string{"", ""}, Records: sum(c.matrix[0]) + sum(c.matrix[1]), Result: score.Result{Counted: score.Counted{Matrix: c.matrix}}}
+		s := &score.Score{Classes: []string{"", ""}, Records: lists.Sum(c.matrix[0]) + lists.Sum(c.matrix[1]), Result: score.Result{Counted: score.Counted{Matrix: c.matrix}}}
 		if got := wordsFor(s, "died"); *got != c.want {
 			t.Errorf("%s: %+v", name, *got)
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/member/web/chart"
 )
@@ -143,7 +144,7 @@ func shareOfClass(counts []uint64, class, predicted int, sensitivity float64) fl
 	if predicted == class {
 		return sensitivity
 	}
-	return (1 - sensitivity) * float64(counts[predicted]) / float64(max(sum(counts)-counts[class], 1))
+	return (1 - sensitivity) * float64(counts[predicted]) / float64(max(lists.Sum(counts)-counts[class], 1))
 }
 
 // HasWideMatrix reports whether a confusion matrix needs the whole width of the page.

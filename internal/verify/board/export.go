@@ -193,7 +193,7 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 	}
 	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), NumberCell(s.RankedAs()))
-	cells = append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
+	cells = append(cells, EndCells(s.Metrics.Estimate(metrics.Find(b.RankBy)).Unbinned)...)
 	cells = append(cells, unlessZero(s.Tied[0]), unlessZero(s.Tied[1]), unlessZero(s.TeamTied[0]), unlessZero(s.TeamTied[1]))
 	cells = append(cells, figureCells(&s.Metrics, "calibration_slope")...)
 	cells = append(cells, s.Erratum, strconv.FormatUint(s.LacksRecords, 10), strconv.FormatUint(s.OtherRecords, 10))
@@ -211,11 +211,12 @@ func unlessZero[N int | uint64](number N) string {
 }
 
 func figureCells(m *metrics.Metrics, name string) []string {
-	return append([]string{NumberCell(m.Named(name))}, endCells(m.Intervals, name)...)
+	return append([]string{NumberCell(m.Named(name))}, EndCells(m.Estimate(metrics.Find(name)).Interval)...)
 }
 
-func endCells(intervals map[string]metrics.Interval, name string) []string {
-	if ends, found := intervals[name]; found {
+// EndCells are empty for nil.
+func EndCells(ends *metrics.Interval) []string {
+	if ends != nil {
 		return []string{number(ends[0]), number(ends[1])}
 	}
 	return []string{"", ""}

@@ -57,7 +57,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	}
 	o.Words = fmt.Sprintf("Inference is proved on a sample of about %s records of each score. Up to %s of its records could be misreported%s. "+
 		"More would pass with a chance below one in a million, in the best of %s tries by all teams; absent hospitals raise the bound.",
-		grouped(sample), percent(o.Misreported), effect, grouped(uint64(tries)))
+		Grouped(sample), percent(o.Misreported), effect, Grouped(uint64(tries)))
 	if hasClasses && shares == nil && len(spec.RareClasses) == 0 {
 		o.Words += fmt.Sprintf(" For a class that is a tenth of the records, sensitivity and AUROC could move by %.3f, and for a hundredth by %.2f.", min(10*o.Misreported, 1), min(100*o.Misreported, 1))
 	}

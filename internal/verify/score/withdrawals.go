@@ -40,7 +40,7 @@ func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 		}
 	}
 	s.Proof.Words += fmt.Sprintf(" Each hospital may then leave out up to %d records, for patients who have withdrawn, which is %s in all (%s). Only their total shows, with noise.",
-		each, grouped(w.InAll), percent(float64(w.InAll)/float64(s.Records)))
+		each, Grouped(w.InAll), percent(float64(w.InAll)/float64(s.Records)))
 	name, title := s.headline(spec)
 	one, found := w.OneCouldMove[name]
 	if all, foundToo := s.leewayOfMissing(w.InAll)[0][name]; found && foundToo {

@@ -67,5 +67,5 @@ So the filler of the stand-alone verifier learned fields, conditions and lists, 
 
 ## What it takes
 
-On two cores, `make example-validation` takes 25 s with a warm build cache. The score on 22,765 patients in seven hospitals takes 1 s, and its report 0.1 to 0.2 s.
-Intervals are wider than the noise alone would make them: the example's slope of 0.786 has 0.72 to 0.87, since one hospital of seven could widen the noise five times.
+On two cores, `make example-validation` took 25 s with a warm build cache, and 48 s beside other tests. The score on 22,765 patients in seven hospitals took 1 s, and its report 0.1 to 0.2 s. Ten times as many, beside other tests, took 6 s, and 1.3 s and 53 MB.
+Intervals are wider than the noise alone would make them: the example's slope of 0.786 has 0.69 to 0.92, since one hospital of seven could widen the noise five times.

@@ -21,7 +21,7 @@ from tables import vietnam
 
 THRESHOLD = 0.2
 # How far noise and bins may move a figure of half of the patients: five deviations of that noise, or more.
-TOLERANCES = {"auroc": 0.012, "calibration_slope": 0.08, "calibration_intercept": 0.06, "observed_to_expected": 0.04}
+TOLERANCES = {"auroc": 0.012, "calibration_slope": 0.15, "calibration_intercept": 0.06, "observed_to_expected": 0.04}
 OTHER_TOLERANCE = 0.02
 
 

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
-	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -28,9 +27,6 @@ func (c *Client) HoldModel(file []byte) { c.models.Store(string(wire.Hash(file))
 // HeldModel returns the file with this hash that was submitted to a challenge, or nil if the client
 // holds neither that nor an ONNX file that converts to it.
 func (c *Client) HeldModel(spec *wire.ChallengeSpec, hash []byte) []byte {
-	if spec.GetExternalModel() != nil {
-		return stepmodel.External()
-	}
 	if file, held := c.models.Load(string(hash)); held {
 		return file.([]byte)
 	}

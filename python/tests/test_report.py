@@ -28,6 +28,7 @@ def test_an_external_model_is_scored_and_reported(tmp_path: Path) -> None:
     assert figures["observed_to_expected"] == pytest.approx(records.label.sum() / risk.sum())
     assert len(json.loads(paths["json"].read_text())["figures"]) == len(figures)
     assert "Running the model is not proved" in paths["html"].read_text()
+    assert "that it enrolled was checked here" in paths["html"].read_text()
 
     score.receipt.write_bytes(score.receipt.read_bytes()[:-1])
     with pytest.raises(tallyboard.BadReceipt):

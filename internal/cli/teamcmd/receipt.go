@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -94,6 +95,9 @@ func modelFlag(cmd *cobra.Command) *string {
 
 // holdModel gives the client a submission's model, if there is a path.
 func holdModel(ctx context.Context, c *cli.Connection, path string, status *client.Status) error {
+	if external := stepmodel.External(); status.Model == hex.EncodeToString(wire.Hash(external)) {
+		c.HoldModel(external) // so that the receipt comes with its proofs
+	}
 	if path == "" {
 		return nil
 	}

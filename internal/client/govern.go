@@ -24,7 +24,7 @@ var errNoKey = errors.New("this client has no key to sign with")
 // until an honest member has had the entry.
 // REASON_REPLAYED can mean that this very call got the entry in, through another member.
 func (c *Client) Post(ctx context.Context, entry *wire.Entry) error {
-	carrier, err := c.post(ctx, c.key, entry)
+	carrier, err := c.post(ctx, c.key, entry, false)
 	if err == nil {
 		go c.spread(carrier.accepted, carrier.member)
 	}
@@ -32,8 +32,9 @@ func (c *Client) Post(ctx context.Context, entry *wire.Entry) error {
 }
 
 // PostOnce is [Client.Post] without that background, for a caller that follows the ledger and would post again.
+// One member's word that the entry is a replay is as good to that caller as its word that it was accepted, so no others are asked about that.
 func (c *Client) PostOnce(ctx context.Context, entry *wire.Entry) error {
-	_, err := c.post(ctx, c.key, entry)
+	_, err := c.post(ctx, c.key, entry, true)
 	return err
 }
 
@@ -43,7 +44,7 @@ type acceptance struct {
 	accepted *wire.Signed
 }
 
-func (c *Client) post(ctx context.Context, author *identity.Key, entry *wire.Entry) (*acceptance, error) {
+func (c *Client) post(ctx context.Context, author *identity.Key, entry *wire.Entry, replayWillDo bool) (*acceptance, error) {
 	if author == nil {
 		return nil, errNoKey
 	}
@@ -52,7 +53,9 @@ func (c *Client) post(ctx context.Context, author *identity.Key, entry *wire.Ent
 		func(ctx context.Context, m *member) (*acceptance, error) {
 			signed := l.copy()
 			_, err := m.api.Post(ctx, signed)
-			if link.Refusal(err) != nil {
+			if refusal := link.Refusal(err); replayWillDo && refusal.GetReason() == wire.Reason_REASON_REPLAYED {
+				err = nil
+			} else if refusal != nil {
 				l.discard(signed)
 			}
 			return &acceptance{m, signed}, err
@@ -110,7 +113,7 @@ func (c *Client) enactAs(ctx context.Context, author *identity.Key, entry *wire.
 		}
 		entry.ExpiresMs, entry.Sequence = life.expiry(), place.sequence
 		sent := proto.CloneOf(entry)
-		carrier, err := c.post(ctx, author, sent)
+		carrier, err := c.post(ctx, author, sent, false)
 		refusal, _ := err.(*wire.Refusal)
 		if err != nil && (refusal == nil || isFlaw(refusal)) {
 			return err

@@ -21,21 +21,27 @@ type postBox struct {
 
 func (p postBox) Post(context.Context, *wire.Signed) (*wire.Moment, error) { return nil, p.take() }
 
-// postPastALiar posts an entry among four members, of which the first to be asked lies.
-func postPastALiar(t *testing.T, liar, honest func() error) *Client {
+// postingTo returns a client of four members.
+func postingTo(t *testing.T, take func(*member) error) *Client {
 	c := ofFour(&Client{writes: pace{least: writeDelay}, key: identity.NewKey(), life: t.Context()})
 	c.trust = c.checkpoints.Trust()
 	c.race.Store(&race{began: time.Now()})
-	var first atomic.Pointer[member]
 	for _, m := range c.roster.members {
-		m.api = postBox{take: func() error {
-			first.CompareAndSwap(nil, m)
-			if m == first.Load() {
-				return liar()
-			}
-			return honest()
-		}}
+		m.api = postBox{take: func() error { return take(m) }}
 	}
+	return c
+}
+
+// postPastALiar posts an entry among four members, of which the first to be asked lies.
+func postPastALiar(t *testing.T, liar, honest func() error) *Client {
+	var first atomic.Pointer[member]
+	c := postingTo(t, func(m *member) error {
+		first.CompareAndSwap(nil, m)
+		if m == first.Load() {
+			return liar()
+		}
+		return honest()
+	})
 	if err := c.Post(t.Context(), new(wire.Entry)); err != nil {
 		t.Fatal(err)
 	}
@@ -73,4 +79,18 @@ func TestNobodyIsBenchedForCallingAReplayAReplay(t *testing.T) {
 			t.Errorf("%d members are benched, and not the liar alone", benched)
 		}
 	})
+}
+
+func TestACallerThatFollowsTheLedgerAsksOneMember(t *testing.T) {
+	for _, answer := range []error{nil, link.Send(wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has it"))} {
+		synctest.Test(t, func(t *testing.T) {
+			var asked atomic.Int32
+			c := postingTo(t, func(*member) error { asked.Add(1); return answer })
+			err := c.PostOnce(t.Context(), new(wire.Entry))
+			synctest.Wait()
+			if err != nil || asked.Load() != 1 {
+				t.Errorf("on the answer %v it asks %d members, and returns %v", answer, asked.Load(), err)
+			}
+		})
+	}
 }

@@ -109,7 +109,7 @@ func (p *place) useUp(ctx context.Context) error {
 			carrier.bench(0)
 			wait.For(ctx, backoff(tries))
 		}
-		carrier, err = p.client.post(ctx, p.author, &wire.Entry{Sequence: p.sequence, Step: &wire.Entry_Skip{Skip: p.subject}})
+		carrier, err = p.client.post(ctx, p.author, &wire.Entry{Sequence: p.sequence, Step: &wire.Entry_Skip{Skip: p.subject}}, false)
 		refusal, _ = err.(*wire.Refusal)
 		if err != nil && refusal == nil {
 			return err

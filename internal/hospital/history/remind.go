@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	remindAfter = 250 * time.Millisecond
 	remindEvery = 2 * time.Second
+	// mostReminded are drawn for each round, since one honest member that finds a fork tells the rest. A busy ledger looks just like one that is lost.
+	mostReminded = 12
 )
 
 // remindWhenOutOfTouch runs until ctx ends.
@@ -26,7 +29,7 @@ func (m *Memory) remindWhenOutOfTouch(ctx context.Context) {
 	var calling sync.Map // the members that a call is still trying to reach
 	for height := m.site.Client.Height(); ctx.Err() == nil; wait.For(ctx, remindAfter) {
 		if m.site.Client.Height() == height {
-			m.remindAll(ctx, &calls, &calling)
+			m.remindSome(ctx, &calls, &calling)
 			wait.For(ctx, remindEvery)
 		}
 		wait.On(ctx, m.site.Troubled())
@@ -45,9 +48,10 @@ func (m *Memory) remindAQuorum(ctx context.Context) {
 	}) // they are reminded again after any trouble, and at the next start
 }
 
-func (m *Memory) remindAll(ctx context.Context, calls *sync.WaitGroup, calling *sync.Map) {
+func (m *Memory) remindSome(ctx context.Context, calls *sync.WaitGroup, calling *sync.Map) {
 	members, _ := m.site.Members()
-	for _, member := range members {
+	for _, i := range rand.Perm(len(members))[:min(len(members), mostReminded)] {
+		member := members[i]
 		if _, busy := calling.LoadOrStore(member, true); !busy {
 			calls.Go(func() {
 				defer calling.Delete(member)

@@ -31,6 +31,8 @@ import (
 const (
 	// A running member sends each peer something every second. Any word on its links lapses after unheardAfter too.
 	unheardAfter, tellEvery = 2500 * time.Millisecond, 500 * time.Millisecond
+	// Among many, a member waits unheardEach for each peer before it says so. One that is only short of cores would get every message from all of them.
+	unheardEach = 70 * time.Millisecond
 	// maxCopyBytes fits the widest share, and keeps a batch within what a peer reads.
 	maxCopyBytes = 1 << 20
 	// A copy may be overtaken by so many others, and is told from a replay for so many of its author's starts.
@@ -73,10 +75,12 @@ func (h *hearing) note(word *wire.Unheard) {
 	}
 }
 
-func (h *hearing) isHeard() bool {
+func (h *hearing) isHeard() bool { return h.silence() < unheardAfter }
+
+func (h *hearing) silence() time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return time.Since(h.heard) < unheardAfter
+	return time.Since(h.heard)
 }
 
 // says returns the peer's word on its links, or nil if it has lately had nothing to say.
@@ -118,7 +122,7 @@ func (m *Mesh) tellUnheard(ctx context.Context) {
 		var unheard []uint32
 		peers, missed := m.peers(), map[uint32]bool{}
 		for _, p := range peers {
-			if !p.isHeard() {
+			if p.silence() >= max(unheardAfter, time.Duration(len(peers))*unheardEach) {
 				unheard = append(unheard, p.id)
 			}
 			for _, id := range p.says().GetMembers() {

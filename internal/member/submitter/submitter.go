@@ -21,6 +21,8 @@ const (
 	giveUpAfter = time.Minute
 	// resendBytes is about the most that one round sends to all peers together. Repeating a backlog would keep it there.
 	resendBytes = 1 << 20
+	// pauseEach, for each peer, is the least time between two sendings to all. The more members, the slower the blocks, and the more who repeat theirs.
+	pauseEach = 50 * time.Millisecond
 )
 
 var errNotOrdered = errors.New("the ledger has not ordered this entry; it needs a quorum of members, so try again when they are up")
@@ -116,7 +118,7 @@ func (s *Submitter) send(entry []byte, to []uint32) *Pending {
 	s.mu.Lock()
 	p, known := s.pending[hash]
 	if !known {
-		p = &Pending{entry: entry, sent: time.Now(), due: time.Now().Add(max(resendAfter, s.travelTime(entry))), done: make(chan struct{})}
+		p = &Pending{entry: entry, sent: time.Now(), due: time.Now().Add(max(resendAfter, s.travelTime(entry, to == nil))), done: make(chan struct{})}
 		s.pending[hash] = p
 	}
 	s.mu.Unlock()
@@ -126,10 +128,14 @@ func (s *Submitter) send(entry []byte, to []uint32) *Pending {
 	return p
 }
 
-// travelTime is the least pause between two sendings of an entry. It matters only for deals among many members, each
-// of whom would otherwise send every other a quarter of a megabyte each second.
-func (s *Submitter) travelTime(entry []byte) time.Duration {
-	return min(time.Duration(len(entry)*s.peers.Peers())*resendAfter/(2*resendBytes), giveUpAfter/3)
+// travelTime is the least pause between two sendings of an entry. It matters only among many members, each
+// of whom would otherwise send every other its deal of a quarter of a megabyte each second, or all its vouches.
+func (s *Submitter) travelTime(entry []byte, wentToAll bool) time.Duration {
+	each := time.Duration(len(entry)) * resendAfter / (2 * resendBytes)
+	if wentToAll {
+		each = max(each, pauseEach)
+	}
+	return min(each*time.Duration(s.peers.Peers()), giveUpAfter/3)
 }
 
 // Carries reports whether an entry is on its way.
@@ -205,7 +211,7 @@ func (s *Submitter) overdue() (entries [][]byte) {
 	slices.SortFunc(due, func(a, b *Pending) int { return a.due.Compare(b.due) })
 	for size := 0; len(due) > 0 && size < resendBytes; due = due[1:] {
 		p := due[0]
-		p.due = time.Now().Add(max(min(time.Since(p.sent)/2, 2*resendAfter), s.travelTime(p.entry))) // a slow ledger has lost nothing
+		p.due = time.Now().Add(max(min(time.Since(p.sent)/2, 2*resendAfter), s.travelTime(p.entry, true))) // a slow ledger has lost nothing
 		entries, size = append(entries, p.entry), size+len(p.entry)*s.peers.Peers()
 	}
 	return entries

@@ -141,3 +141,20 @@ func TestASignOfLifeGoesToEveryProposerAtOnce(t *testing.T) {
 		}
 	})
 }
+
+type crowd struct{ countingPeers }
+
+func (*crowd) Peers() int { return 99 }
+
+func TestAmongManyMembersAnEntryGoesToAllSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := new(crowd)
+		s := New(identity.NewKey(), wire.Hash(nil), peers, func([]byte) error { return nil })
+		go s.Run(t.Context())
+		s.Send([]byte{0})
+		time.Sleep(12 * time.Second)
+		if times := int(peers.bytes.Load()) / peers.countingPeers.Peers(); times != 3 {
+			t.Errorf("it goes to all %d times in 12 s", times)
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -26,7 +27,8 @@ const proposerLag = 15 * time.Millisecond
 
 // maxUnordered is how many of a member's vouches may wait for a block: a second's worth. When the ledger is
 // slower than that, items gather into fewer and larger entries, and no backlog of small ones fills its blocks.
-const maxUnordered = 24
+// Many members share unorderedOfAll, which fit into one block with room for the hospitals' entries.
+const maxUnordered, unorderedOfAll = 24, 2 * identity.MaxMembers
 
 // vouches gathers what this member has to say into few entries.
 type vouches struct {
@@ -56,8 +58,9 @@ type batchHandle struct {
 // It is true for no batch handle at all.
 func (t *batchHandle) lapsed() bool { return t == nil || wait.Closed(t.ended) }
 
-func newVouches(submitter *submitter.Submitter, replica *replica.Replica) *vouches {
-	return &vouches{submitter: submitter, replica: replica, wake: make(chan struct{}, 1), unordered: make(chan struct{}, maxUnordered)}
+func newVouches(submitter *submitter.Submitter, replica *replica.Replica, members int) *vouches {
+	most := min(maxUnordered, unorderedOfAll/members)
+	return &vouches{submitter: submitter, replica: replica, wake: make(chan struct{}, 1), unordered: make(chan struct{}, most)}
 }
 
 // add queues the items in part.

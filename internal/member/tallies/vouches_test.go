@@ -27,7 +27,7 @@ func TestAnItemAmongStaleOnesIsSentAgainByItself(t *testing.T) {
 		t.Fatal("the whole vouch is taken, or is not needed")
 	}
 	m := membertest.New(t, c)
-	v := newVouches(m.Submitter, m.Replica)
+	v := newVouches(m.Submitter, m.Replica, 4)
 	m.Go(v.run)
 	v.add(all)
 	m.Await("the seal", func() bool { return c.Tally(number).Seal != nil })
@@ -39,7 +39,7 @@ func TestAnItemAmongStaleOnesIsSentAgainByItself(t *testing.T) {
 func TestAPrecommitEndsTheGatheringOfVouchesUnlessTheMemberIsStarved(t *testing.T) {
 	for gap, want := range map[time.Duration][3]time.Duration{0: {0, proposerLag, vouchEvery}, time.Second: {time.Second, time.Second, time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
-			w := &Worker{vouches: newVouches(nil, nil)}
+			w := &Worker{vouches: newVouches(nil, nil, 4)}
 			w.vouches.gap.Store(int64(gap))
 			var rests [3]time.Duration
 			for i := range rests {

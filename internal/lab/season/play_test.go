@@ -268,7 +268,7 @@ func (g *game) hospitalsAct(at int64) (entries [][]byte) {
 		entries = append(entries, g.byMembers(g.c.Faulty()+1, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: &wire.Vouch{FalseReports: forged}}})...)
 	}
 	if unreachable != nil {
-		for _, disconnected := range []bool{true, false} {
+		for _, disconnected := range slices.Compact([]bool{*killed, false}) {
 			word := &wire.Unreachable{Hospitals: unreachable, SeenHeight: g.c.At.Height, Disconnected: disconnected}
 			entries = append(entries, g.byMembers(len(g.c.Quorum()), &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})...)
 		}

@@ -15,6 +15,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "the half-year's")
 	days      = flag.Int64("days", 180, "shorten it, with as many submissions a day")
 	epochs    = flag.Bool("epochs", false, "log each base")
+	killed    = flag.Bool("killed", false, "end the streams of each hospital that is down, as when it is killed; otherwise it only falls silent")
 	honest    = flag.Bool("honest", false, "leave out the liars, and the team that drains the fund")
 )
 

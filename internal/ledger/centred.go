@@ -90,7 +90,8 @@ func (s *step) endStep(t *wire.Tally) {
 }
 
 // giveUpCentred follows a recovery that may have lost blocks. Those may have sealed the sums or the spare, and nobody can say which,
-// so a round that has sealed neither may seal neither now. A final with no seal at all is begun again, on records that its hospitals retire.
+// so a round that has sealed neither may seal neither now, and counts as having spent all.
+// A final with no seal at all is begun again, on records that its hospitals retire.
 func (s *step) giveUpCentred(challenge string) {
 	round := s.centredRound(challenge)
 	if round == nil || round.Sealed == nil || round.Last() != nil {
@@ -102,4 +103,6 @@ func (s *step) giveUpCentred(challenge string) {
 			s.setAside(t, wire.Grounds_GROUNDS_UNSPECIFIED)
 		}
 	}
+	account := state.Accounts.Edit(s.View, form.PanelOfFinal(round.Spec))
+	account.Spent = form.OwnBudget(round.Spec.Noise) - account.Reserved
 }

@@ -122,7 +122,7 @@ func TestForgedStepsOfACentredRound(t *testing.T) {
 
 // withSums has six finalists on 7,000 records, whose Brier scores in the first round are 0.100, 0.101 and so on, but 0.3 for the last.
 // The centred sums have the other five in the opposite order, 0.0005 apart. It calls check before each stage.
-func withSums(check func(*lt.Consortium)) *lt.Consortium {
+func withSums(classes map[int]uint64, check func(*lt.Consortium)) *lt.Consortium {
 	c := lt.New(4)
 	spec := centredSpec(c, "sepsis")
 	finalists := beginFinal(c, spec, equalSets(7, 1000), 6, 0, 0)
@@ -138,7 +138,7 @@ func withSums(check func(*lt.Consortium)) *lt.Consortium {
 	}
 	lengths := roundOf(c).Steps[0]
 	countReports(c, firstSeats(7), lengths.Number)
-	publishLengths(c, lengths, map[int]uint64{20: 7000})
+	publishLengths(c, lengths, classes)
 	sums := roundOf(c).Steps[1].Number
 	countReports(c, firstSeats(7), sums)
 	check(c)
@@ -156,7 +156,7 @@ func TestACentredRoundRanksByBothRoundsOnceItHasEnded(t *testing.T) {
 		}
 		return lt.Must(board.New(round.Spec, scores, true).After(round))
 	}
-	c := withSums(func(c *lt.Consortium) {
+	c := withSums(map[int]uint64{20: 7000}, func(c *lt.Consortium) {
 		for _, group := range boardOf(c).Groups {
 			if slices.ContainsFunc(group.Scores, func(r board.Ranked) bool { return r.Rank != 0 || r.NotRanked == "" }) {
 				t.Errorf("before the round has ended, the board has %+v", group.Scores)
@@ -179,11 +179,17 @@ func TestACentredRoundRanksByBothRoundsOnceItHasEnded(t *testing.T) {
 	if last := b.Groups[0].Scores[5]; last.Rank != 6 || last.Centred != nil || math.Abs(*last.RankedAs()-0.3) > 1e-6 || b.Privacy.ShareSpent < 0.99 {
 		t.Errorf("the one that was not kept has the rank %d, as %v; %s", last.Rank, *last.RankedAs(), b.Privacy)
 	}
+	// R3401. 400 patients, whose losses spread by up to 0.289, keep a quarter of their weight. That is worth more than the noise.
+	c = withSums(map[int]uint64{20: 6600, 28: 400}, func(*lt.Consortium) {})
+	top, bias := boardOf(c).Groups[0].Scores[0], math.Sqrt(400)*0.75*0.289/6700
+	if math.Abs(top.Centred.Deviation/bias-1) > 0.03 || top.TiedIfFair[1] < 3 {
+		t.Errorf("with lost weight, the first has %+v, and is tied if fair for %v", top.Centred, top.TiedIfFair)
+	}
 }
 
 // Each case follows an honest history with a write that broken rules might make.
 func TestTheAuditFindsAFalseStep(t *testing.T) {
-	c := withSums(func(*lt.Consortium) {})
+	c := withSums(map[int]uint64{20: 7000}, func(*lt.Consortium) {})
 	lengths, sums := roundOf(c).Steps[0], roundOf(c).Steps[1]
 	for name, test := range map[string]struct {
 		of      *wire.Tally

@@ -127,6 +127,23 @@ func TestACentredRoundKeepsAllButTheFarWorseAndSpendsTheWholeBudget(t *testing.T
 	wantSpent(t, c, 100)
 }
 
+// R3400. All the true losses are the same, and one hospital does its worst to the first finalist.
+func TestOneHospitalCannotPutAFinalistOutOfACentredRound(t *testing.T) {
+	c := lt.New(4)
+	spec := centredSpec(c, "sepsis")
+	finalists := beginFinal(c, spec, equalSets(5, 1000), 7, 0, 0)
+	countReports(c, firstSeats(5), finalists...)
+	width := form.ShapeOf(spec, c.Tally(finalists[0])).SumWidths(form.WidthOf(spec, c.Tally(finalists[0])))[0]
+	worst := width.Mean() + uint64(spec.Noise.Withdrawals)*10_000
+	for i, loss := range []uint64{worst + uint64(3.99*width.Sigma(5)), worst + uint64(4.01*width.Sigma(5)), 0, 0, 0, 0, 0} {
+		publishAs(c, finalists[i], map[int]uint64{lossPlace: 7_000_000 + loss})
+	}
+	if kept := wantSteps(t, c, lengthsStep).Step.Finalists; !slices.Equal(kept, slices.Concat(finalists[:1], finalists[2:])) {
+		t.Errorf("it keeps %v of %v", kept, finalists)
+	}
+	wantCleanAudit(t, c)
+}
+
 func TestTheSpareTakesThePlaceOfAStepThatAHospitalDoesNotFinish(t *testing.T) {
 	for name, fail := range map[string]func(c *lt.Consortium, step uint64){
 		"silent":  func(c *lt.Consortium, _ uint64) { runFor(c, 70_000) },
@@ -307,7 +324,7 @@ func TestAfterARecoveryThatMayHaveLostBlocksNeitherSumsNorSpareAreSealed(t *test
 				goOn()
 			}
 			runFor(c, 70_000)
-			if round := roundOf(c); !round.HasEnded() || (round.Last() != nil) != (wasSealed || !mayHaveLost) || form.IsSpare(round.Last()) {
+			if round := roundOf(c); !round.HasEnded() || round.Spent < round.Spec.Noise.Budget/100*99 || (round.Last() != nil) != (wasSealed || !mayHaveLost) || form.IsSpare(round.Last()) {
 				t.Errorf("after %d stages and a recovery that may have lost blocks (%v), the steps are %v", reached, mayHaveLost, round.Steps)
 			}
 			wantCleanAudit(t, c)

@@ -82,7 +82,7 @@ func (r *Record) flawOfStep(t, previous *wire.Tally, finalists []*wire.Tally) st
 	return ""
 }
 
-// keptOf returns the proved finalists with bins whose summed loss is at most m + max(4s, 6(m − q)), for the median m, the lower quartile q and the noise's deviation s.
+// keptOf returns the proved finalists with bins whose summed loss is at most m + max(4σ√c + 14σ + W·steps, 6(m − q)), for the median m and the lower quartile q.
 func keptOf(spec *wire.ChallengeSpec, finalists []*wire.Tally, hospitals int64) (kept []uint64) {
 	proved := slices.DeleteFunc(slices.Clone(finalists), func(t *wire.Tally) bool {
 		bins := submissionOf(t).Bins
@@ -106,7 +106,9 @@ func keptOf(spec *wire.ChallengeSpec, finalists []*wire.Tally, hospitals int64) 
 	steps, width := int64(target.Loss.Steps), int64(proved[0].NoiseWidth)
 	sigma := max(rootUp(up(times(steps, steps, width, width), times(2, int64(target.Loss.Parts), 1024, 1024))), 32)
 	for _, t := range proved {
-		if above := 4*loss(t) - fourTimes(2); above <= 6*(fourTimes(2)-fourTimes(1)) || times(above, above).Cmp(times(256, hospitals, sigma, sigma)) <= 0 {
+		above := 4*loss(t) - fourTimes(2)
+		beyond := max(above-4*(14*sigma+int64(spec.Noise.Withdrawals)*steps), 0)
+		if above <= 6*(fourTimes(2)-fourTimes(1)) || times(beyond, beyond).Cmp(times(256, hospitals, sigma, sigma)) <= 0 {
 			kept = append(kept, t.Number)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -68,6 +69,9 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 		promised := uint64(challenge.Spec.Noise.Teams) * uint64(challenge.Spec.Noise.ScoresPerTeam)
 		if left := promised - min(submitted[panel], promised); !challenge.Closed && account.Spent+account.Reserved+left*shares[panel] > ownBudget(challenge.Spec) {
 			c.find("second scores and narrow ones on %s have taken more than its fund, so it cannot pay for the %d scores that teams have left", panel, left)
+		}
+		if r.finals[challenge.Spec.Name].GetCentred().GetGivenUp() && panel == form.PanelOfFinal(challenge.Spec) { // lost blocks may have spent the rest
+			account.Spent = min(max(account.Spent, kept.GetSpent()), ownBudget(challenge.Spec))
 		}
 		if account.Spent != kept.GetSpent() || account.Reserved != kept.GetReserved() {
 			c.find("the ledger's account of the privacy budget of %s is not the sum over its tallies", panel)

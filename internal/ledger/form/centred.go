@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -58,8 +59,8 @@ func lossOf(spec *wire.ChallengeSpec, finalist *wire.Tally) (place int, sigma ui
 }
 
 // Kept returns those of some published finalists that go into the centred round: all but the ones whose loss lies above the median
-// by more than 4 deviations of its noise, and by more than 6 times what the lower quartile lies below. A model that is wild
-// on many patients, so as to lower their weights, has such a loss. The finalists have one cohort and one width, and so the same offsets.
+// by more than 6 times what the lower quartile lies below, and by more than 4 deviations of the noise and all that one hospital could add.
+// A model that is wild on many patients, so as to lower their weights, has such a loss. The finalists have one cohort and one width, and so the same offsets.
 func Kept(spec *wire.ChallengeSpec, finalists []*wire.Tally) []*wire.Tally {
 	place, sigma := lossOf(spec, finalists[0])
 	loss := func(t *wire.Tally) int64 { return int64(t.Result.Counts[place]) }
@@ -71,6 +72,7 @@ func Kept(spec *wire.ChallengeSpec, finalists []*wire.Tally) []*wire.Tally {
 	}
 	noise := new(big.Int).SetUint64(uint64(sigma) * uint64(sigma))
 	noise.Sqrt(noise.Mul(noise, big.NewInt(16*16*int64(len(finalists[0].Seal.Cohort)))))
-	limit := quartile(2) + max(noise.Int64(), 6*(quartile(2)-quartile(1)))
+	cheat := privacy.Tail*int64(sigma) + int64(spec.Noise.Withdrawals)*int64(spec.Targets[0].Loss.Steps)
+	limit := quartile(2) + max(noise.Int64()+4*cheat, 6*(quartile(2)-quartile(1)))
 	return slices.DeleteFunc(slices.Clone(finalists), func(t *wire.Tally) bool { return 4*loss(t) > limit })
 }

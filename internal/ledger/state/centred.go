@@ -16,6 +16,7 @@ type CentredRound struct {
 	*wire.Final
 	Spec  *wire.ChallengeSpec
 	Steps []*wire.Tally
+	Spent uint64 // of the final's budget
 }
 
 // CentredRound returns that of a challenge's final, or nil if it has none, or none yet.
@@ -25,7 +26,7 @@ func (v *View) CentredRound(challenge string) (_ *CentredRound, err error) {
 	if !spec.GetCentredRound() || Finals.Get(v, challenge).GetCentred() == nil {
 		return nil, nil
 	}
-	r := &CentredRound{Final: Finals.Must(v, challenge), Spec: spec}
+	r := &CentredRound{Final: Finals.Must(v, challenge), Spec: spec, Spent: Accounts.Get(v, form.PanelOfFinal(spec)).GetSpent()}
 	for _, number := range r.Centred.Steps {
 		r.Steps = append(r.Steps, Tallies.Must(v, NumberID(number)))
 	}

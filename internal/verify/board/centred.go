@@ -36,10 +36,8 @@ func (b *Board) After(round *state.CentredRound) (*Board, error) {
 		}
 		after.Groups[g].place(metrics.Find(b.RankBy))
 	}
-	for _, step := range round.Steps {
-		if budget := score.BudgetOf(form.InPhase(round.Spec, true), step.Seal.GetSpent()); budget.ShareSpent > after.Privacy.ShareSpent {
-			after.Privacy.Budget = budget
-		}
+	if budget := score.BudgetOf(form.InPhase(round.Spec, true), round.Spent); budget.ShareSpent > after.Privacy.ShareSpent {
+		after.Privacy.Budget = budget
 	}
 	return &after, nil
 }

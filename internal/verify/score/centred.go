@@ -10,6 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -61,7 +62,7 @@ type Pooled struct {
 	Team  string  `json:"team"`
 	Tally uint64  `json:"tally"`
 	Brier float64 `json:"brier"`
-	// Deviation is the standard deviation that fair noise gives the figure, as set against the others'.
+	// Deviation is the standard deviation that fair noise and the weights give the figure, as set against the others'.
 	Deviation float64 `json:"deviation"`
 	// Merit takes the place of the score's own.
 	Merit metrics.Merit `json:"-"`
@@ -92,12 +93,14 @@ func Pool(r *state.CentredRound, scores []*Score) ([]Pooled, error) {
 	seconds := lists.Map(lists.Pick(last.Result.Counts, places), func(count uint64) float64 { return float64(float64(count) * perRecord) }) // whose offsets are all the same
 	first := mean(lists.Map(own, func(s *Score) float64 { return s.merit.Deviation * s.merit.FairShare }))
 	second := form.WidthOf(r.Spec, last).Sigma(len(r.Cohort)) * perRecord
-	part, deviation := math.Pow(second/math.Hypot(first, second), 2), first*second/math.Hypot(first, second) // the first round's, and the mean's
+	part := math.Pow(second/math.Hypot(first, second), 2) // the first round's
+	bias := (1 - part) * biasOfWeights(r)
+	deviation := math.Hypot(first*second/math.Hypot(first, second), bias)
 	level, offset, pooled := mean(firsts), mean(seconds), make([]Pooled, len(own))
 	for i, s := range own {
 		figure, m := level+float64(part*(firsts[i]-level))+float64((1-part)*(seconds[i]-offset)), s.merit
 		// A hospital that cheats can push both rounds, so what it could do to each is added up.
-		m.Figure, m.Deviation = &figure, (float64(part*first)+float64((1-part)*second))/m.FairShare
+		m.Figure, m.Deviation = &figure, math.Hypot((float64(part*first)+float64((1-part)*second))/m.FairShare, bias)
 		m.FairShare = deviation / m.Deviation
 		if !form.IsSpare(last) {
 			m.Bend = float64(part*m.Bend) + float64((1-part)*float64(round.MostAdjusted(uint64(r.Spec.Noise.Withdrawals)))*perRecord)
@@ -106,4 +109,20 @@ func Pool(r *state.CentredRound, scores []*Score) ([]Pooled, error) {
 	}
 	slices.SortStableFunc(pooled, func(a, b Pooled) int { return cmp.Compare(a.Brier, b.Brier) })
 	return pooled, nil
+}
+
+// biasOfWeights estimates the deviation that lost weight gives a finalist's figure, from the lengths. It takes each patient to be
+// as long as their class allows, and to favour no finalist on average. So it says nothing of teams that aim at the weights.
+func biasOfWeights(r *state.CentredRound) float64 {
+	last, lengths, variance := r.Last(), r.Steps[0], 0.0
+	if form.IsSpare(last) || lengths.Result == nil || lengths.Seal == nil || lengths.Step == nil {
+		return 0
+	}
+	round, least := form.RoundOf(r.Spec, last), 2*form.WidthOf(r.Spec, lengths).Sigma(len(r.Cohort))
+	for class, count := range form.SignedOfStep(r.Spec, lengths, 0) {
+		if lost := 1 - math.Ldexp(1, -round.Halvings(class)); float64(count) >= least {
+			variance += float64(float64(count) / privacy.StudyUnit * lost * lost * float64(round.Cut(class)))
+		}
+	}
+	return math.Sqrt(variance) / float64(uint64(round.Finalists)*round.Steps*last.Step.Weight)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -16,8 +17,8 @@ import (
 const (
 	// mostBrought commitments take three quarters of [form.MaxEntryBytes] at most.
 	mostBrought = 1000
-	// mostOverdue is small, since every member would post the same ones, and just when blocks are slow.
-	mostOverdue = 8
+	// mostOverdue is small, since every member would post the same ones, and just when blocks are slow. Among many members they always are.
+	mostOverdue, overdueCrowdings = 8, 60
 )
 
 // unbrought holds the requests for a coin that wait for the ledger. Hospitals' credit bounds them.
@@ -134,7 +135,7 @@ func (r *reviewer) reviewCommitments(v *ledger.View) error {
 	if !r.overdue.lapsed() {
 		return nil
 	}
-	overdue, err := r.unbrought.oldest(v, mostOverdue, resendAfter)
+	overdue, err := r.unbrought.oldest(v, mostOverdue, resendAfter+overdueCrowdings*consensus.Crowding(len(r.Replica.Roster().Members)))
 	if len(overdue) > 0 {
 		r.overdue = r.commitments.vouches.add(&wire.Vouch{Commitments: overdue})
 	}

@@ -170,6 +170,13 @@ func (l *load) seatsOfArrival(v *ledger.View, agenda *wire.Agenda) (int, error) 
 	return len(panel.GetSeats()), err
 }
 
+// committed notes a hospital's first commitment on a tally.
+func (l *load) committed() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.window.committed++
+}
+
 // skip is for a review that does not follow the queue.
 func (l *load) skip() {
 	l.mu.Lock()

@@ -128,7 +128,7 @@ func TestABurstOnAWidePanelIsLetThroughAFewAtATime(t *testing.T) {
 func TestABurstWaitsForItsFirstChecksButNotForGood(t *testing.T) {
 	var h window
 	h.advance(nil, 0, false) // before the first tally of all
-	h.seats, h.room = 1000, 0
+	h.seats = 1000
 	for range 40 {
 		h.over(1, 100, false)
 	}
@@ -142,6 +142,26 @@ func TestABurstWaitsForItsFirstChecksButNotForGood(t *testing.T) {
 		if l.window.tally != h.tally+want {
 			t.Errorf("after three tallies' reports and with a backlog of %v, the window is %d", backlog, l.window.tally)
 		}
+	}
+}
+
+func TestTheWindowWaitsForTheReportsOfHospitalsThatHaveCommitted(t *testing.T) {
+	var h window
+	for range 100 {
+		h.advance(nil, 0, false)
+	}
+	h.seats, h.committed = 200, 600
+	for range 2 * restingReviews {
+		h.over(1, 100, false)
+	}
+	if h.tally != windowReports/200 {
+		t.Errorf("just after three tallies' commitments, the window is %d", h.tally)
+	}
+	for range 2 * restingReviews {
+		h.over(1, 100, false)
+	}
+	if h.tally == windowReports/200 {
+		t.Error("reports that never come hold the window for good")
 	}
 }
 

@@ -5,8 +5,9 @@ import "cmp"
 // sealsKept is about how many reviews, of which there are four a second, a seal counts as recent for: well over a report's way to the ledger and back.
 const sealsKept = 24
 
-// For each report that it has checked a member makes room for another, or for growth more if it has cores to spare. In each review it does so for leastReports.
-const growth, leastReports = 2, 40
+// For each report that it has checked a member makes room for another, or for growth more if it has cores to spare.
+// In each review it does so for leastReports, unless a quarter of the panel has committed within about restingReviews. Their reports are then on the way.
+const growth, leastReports, restingReviews = 2, 40, 16
 
 // These are in tallies.
 const (
@@ -30,9 +31,10 @@ type window struct {
 	recent float64 // how many of those did so lately
 	room   int     // for reports past it, short of a whole tally's
 
-	seats   int // on the panel of the newest tally
-	skipped int // the reviews that have passed it by since the last
-	checked int // the reports for which its checks have made room since then
+	seats     int     // on the panel of the newest tally
+	skipped   int     // the reviews that have passed it by since the last
+	checked   int     // the reports for which its checks have made room since then
+	committed float64 // the hospitals that have done so lately, once for each tally
 }
 
 // advance is for each review. The queue is ledger.View.Queue, and newest the number of the last tally.
@@ -44,10 +46,13 @@ func (h *window) advance(queue []uint64, newest uint64, starved bool) {
 	}
 	seats := cmp.Or(h.seats, windowReports) // the first tally of all may be on the widest panel
 	most := max(windowReports/seats, narrowestWindow)
-	if !starved {
-		h.room += h.checked + leastReports*(1+h.skipped)
-		h.tally = max(h.tally, min(h.tally+uint64(h.room/seats), newest+uint64(min(lookAhead, most))))
-		h.room %= seats
+	h.committed -= h.committed * min(float64(1+h.skipped)/restingReviews, 0.5)
+	if furthest := newest + uint64(min(lookAhead, most)); !starved && h.tally < furthest {
+		h.room += h.checked
+		if h.committed < float64(seats)/4 {
+			h.room += leastReports * (1 + h.skipped)
+		}
+		h.tally, h.room = min(h.tally+uint64(h.room/seats), furthest), h.room%seats
 	}
 	h.sealed, h.newest, h.skipped, h.checked = sealed, newest, 0, 0
 

@@ -31,9 +31,9 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 			continue
 		}
 		// An acceptance is only one member's word. If the record still says the same after
-		// a pause, the entry goes again, and then until an honest member has it.
+		// a pause, the entry goes again, and then until an honest member has it. A short silence has no time for that pause.
 		post := c.Site.Client.PostOnce
-		if isRepeat {
+		if isRepeat || patience < 2*time.Second {
 			post = c.Site.Client.Post
 		}
 		isRepeat = true

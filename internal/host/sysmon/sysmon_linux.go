@@ -32,19 +32,17 @@ import (
 	"os"
 	"runtime"
 	"strconv"
-	"time"
 )
 
 // Calm lets that thread sleep for 2 ms at a time. After each message it would otherwise wake every 20 microseconds, which adds
 // a fifteenth to a small node's CPU. If this fails, the process only uses that much more. It returns once that is done, so a process may then confine itself.
-//
-// A process with one thread is a small hospital's, which no score waits for. There it sleeps for 10 ms, and so long can a sync hold up other work.
+// In a process with one thread, which is a small hospital's, it sleeps for 10 ms, and so long can a sync hold up other work there.
 //
 // No other thread must get so much slack. One that is about to take a goroutine from another first sleeps for 3 microseconds.
 func Calm() {
-	slack := 2 * time.Millisecond
+	slack := 2_000_000 // in ns
 	if runtime.GOMAXPROCS(0) == 1 {
-		slack = 10 * time.Millisecond
+		slack = 10_000_000
 	}
 	if thread := sysmonThread(); thread != 0 {
 		C.slackenTimersOf(C.int(thread), C.int(slack))

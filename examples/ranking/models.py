@@ -17,6 +17,7 @@ from sklearn.metrics import roc_auc_score
 from sklearn.neural_network import MLPClassifier, MLPRegressor
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, SplineTransformer, StandardScaler
+from sklearn.tree import DecisionTreeClassifier
 from sksurv.linear_model import CoxPHSurvivalAnalysis
 from sksurv.metrics import concordance_index_censored
 from sksurv.util import Surv
@@ -135,6 +136,19 @@ def fitted(table: Table) -> Iterator[tuple[str, Any]]:
 
 def field(table: Table) -> list[tuple[str, Any]]:
     return list(islice(fitted(table), TEAMS))
+
+
+def wild(table: Table, tame: Any, seed: int) -> Any:
+    """Returns a model that gives the public sample a tame one's risks, and each other patient 0 or 1 at random.
+
+    Its team knows those patients' features, which is the worst case. It must not lower their weights.
+    """
+    risks, patients = tame.predict_proba(given(table, table.public))[:, 1].round(1), len(table.private)
+    x = given(table, pd.concat([table.public, table.public, table.private]))
+    y = np.r_[np.zeros(len(risks)), np.ones(len(risks)), np.random.default_rng(seed).integers(2, size=patients)]
+    weights = np.r_[1 - risks, risks, np.ones(patients)]
+    tree = DecisionTreeClassifier(min_impurity_decrease=1e-7, random_state=seed)
+    return prepared(table, tree).fit(x, y.astype(int), decisiontreeclassifier__sample_weight=weights)
 
 
 def exact(table: Table, model: Any, rows: pd.DataFrame, figure: str, label: str = "y") -> float:

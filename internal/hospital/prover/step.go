@@ -4,6 +4,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -13,8 +14,9 @@ const mostSharedBins = 1 << 20
 
 // A step is what a prover keeps of one until it commits.
 type step struct {
-	form form.Form
-	bins []int32
+	form      form.Form
+	bins      []int32
+	withdrawn []int
 }
 
 // withoutOutcome leaves out of a finalist what grows with its cohort, or a message might have no room for them all.
@@ -26,7 +28,7 @@ func (c *conversation) admitStep(a *ww.Admit, bins recordset.Bins) (err error) {
 	if a.OnlySmall && len(bins) > mostSharedBins {
 		return proving.ErrLarge
 	}
-	c.step = &step{bins: bins.ByRecord(len(a.Finalists))}
+	c.step = &step{bins: bins.ByRecord(len(a.Finalists)), withdrawn: lists.Convert[int](a.Withdrawn)}
 	c.step.form, err = a.Step.Parse()
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,9 +22,14 @@ import (
 type recalled struct {
 	bins        recordset.Bins
 	commitments [][]byte
+	withdrawn   []int // whom the proof of the attempt under way leaves out
 }
 
-var errOtherBins = errors.New("a finalist does not give the bins that this hospital reported")
+var (
+	errOtherBins = errors.New("a finalist does not give the bins that this hospital reported")
+	// errOtherPatients begins the step's own proof again at once. The finalists are not run again.
+	errOtherPatients = fmt.Errorf("%w, since a patient has withdrawn during its proof", schedule.ErrChangedTier)
+)
 
 // step is an attempt at one.
 func (t *task) step(ctx context.Context, modelMemory schedule.Room) error {
@@ -51,7 +57,7 @@ func (t *task) recallFinalists(ctx context.Context) error {
 		return err
 	}
 	t.coordinator.Reach(Running)
-	r := &recalled{make(recordset.Bins, len(jobs)*t.set.Records.Len()), make([][]byte, len(jobs))}
+	r := &recalled{bins: make(recordset.Bins, len(jobs)*t.set.Records.Len()), commitments: make([][]byte, len(jobs))}
 	finalists := make([]*wire.Tally, len(jobs))
 	var all errgroup.Group
 	for i, job := range jobs {

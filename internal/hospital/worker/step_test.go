@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -92,14 +93,23 @@ func TestAStepNeedsNothingKeptAndDrawsTheSameNoiseAgain(t *testing.T) {
 	c, set := newStep(t, falling)
 	c.answer(t, set)
 	c.answer(t, set)
-	if len(c.reports) != 3 || !slices.Equal(c.reports[0].Inference, c.reports[1].Inference) {
-		t.Fatalf("it made %d reports, or a withdrawal began the proof again", len(c.reports))
+	if runs := c.jobs[0].Coordinator.(*withdrawing).fetches; len(c.reports) != 3 || runs != 2 {
+		t.Fatalf("it made %d reports from %d runs of a finalist", len(c.reports), runs)
+	}
+	// P982. The last two leave out the same patients, which must not show.
+	for piece := range slices.Chunk(c.reports[1].Inference, 32) {
+		if len(piece) == 32 && bytes.Contains(c.reports[2].Inference, piece) {
+			t.Fatal("two proofs have a part in common")
+		}
 	}
 	f := c.form
 	features := lt.Must(inference.ParseEnrolment(form.Schema(f.Spec), 200, lt.Must(set.Enrolment(f.Key, 0)).FeatureCommitments))
 	for i, r := range c.reports {
 		report, _, err := form.ParseReport(f.Consortium, f.Blob(ht.Key, r.Encrypted, r.Inference, nil, r.Note, r.Outcomes...))
 		lt.Must(0, err)
+		if withdrawn := c.counts[i][len(f.Finalists)]; withdrawn != uint64(len(r.Withdrawn)) {
+			t.Errorf("report %d proves that it leaves out %d of %v", i, withdrawn, r.Withdrawn)
+		}
 		sent := proving.Sent{Form: f, Model: lt.Must(proving.StepModel(f)), Features: features, Report: report, Row: lt.Must(f.Sent(report, f.Enrolment.Key))}
 		if err := proving.Check([]proving.Sent{sent})[0].Inference; err != nil {
 			t.Errorf("report %d: %v", i, err)
@@ -116,6 +126,7 @@ func TestAStepsTimeSlotsFollowFromPublicFacts(t *testing.T) {
 	var slots [][]time.Duration
 	for _, feature := range []func(int) float64{falling, func(int) float64 { return 0 }} {
 		c, set := newStep(t, feature)
+		c.withdrawn = []int{0, 2}
 		slots = append(slots, c.answer(t, set))
 	}
 	const runs, ofTheStep = 4, 3

@@ -102,12 +102,7 @@ func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 		outcomes[i] = uint16((int(outcomes[i]) + by) % r.model.Circuit.Outcomes(tables-1))
 	}
 	r.prove = inferenceprover.ProveUnchecked
-	r.commitment, err = r.set.enrolled.CommitTo(ctx, r.subject, outcomes, 1)
-	if err != nil {
-		return nil, err
-	}
-	r.Outcomes = outcomes
-	return &r, r.count()
+	return r.with(ctx, outcomes, 1)
 }
 
 // Digest returns what the hospital asks its coin for.

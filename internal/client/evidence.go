@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -37,6 +39,15 @@ func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
 // ReceiptWithInference is [Client.Receipt] for one that has those proofs in any case, for somebody else to check.
 func (c *Client) ReceiptWithInference(ctx context.Context, id []byte) (*Receipt, error) {
 	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id}, c.sealedReports(false))
+}
+
+// StepReceipt returns the receipt of a published step of a centred round. It refuses any other tally as not found.
+func (c *Client) StepReceipt(ctx context.Context, number uint64) (*Receipt, error) {
+	t, err := lookUp(ctx, c, aboutTally(number), func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
+	if t.GetStep() == nil || t.Result == nil {
+		return nil, cmp.Or[error](err, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is no published step of a centred round", number))
+	}
+	return c.ReceiptWithInference(ctx, t.Id)
 }
 
 // ShortReceipt is [Client.Receipt] for a short one, which takes the hospitals' proofs on the members' word.

@@ -314,7 +314,7 @@ func statusOfSubmission(v *ledger.View, id []byte) (*Status, error) {
 
 func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	if t.Step != nil {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%d is a step of the centred round of %s, and no submission; \"tallyboard final wait --receipts FOLDER\" keeps its receipt", t.Number, form.ChallengeOf(t.Panel))
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a step of a centred round, and no submission", t.Number)
 	}
 	s, err := v.Status(t)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ import (
 )
 
 func (a *app) receipt() *cobra.Command {
-	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score, or for a step of a centred round", Args: cobra.ExactArgs(1)}
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write (default CHALLENGE-NUMBER.receipt)")
 	// Over 988 hospitals, without proofs of inference, a short receipt was 101 kB and the full one 17.6 MB. It is off because a short one takes the
 	// hospitals' proofs on the members' word. Give it where the full one is too large to fetch or pass on. See journal/2027-01-04-width.md for the
@@ -39,7 +40,19 @@ func (a *app) receipt() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("short", "with-inference")
 	modelFile := modelFlag(cmd)
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
+		save := func(fetched *client.Receipt) error {
+			saved, err := a.saveReceipt(c, fetched, *out)
+			if err != nil {
+				return err
+			}
+			return a.Print(saved, saved.write)
+		}
 		status, err := cli.FindScore(ctx, c, args[0])
+		if number, _ := strconv.ParseUint(args[0], 10, 64); number != 0 && wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+			if step, noStep := c.StepReceipt(ctx, number); noStep == nil {
+				return save(step)
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -68,11 +81,7 @@ func (a *app) receipt() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		saved, err := a.saveReceipt(c, fetched, *out)
-		if err != nil {
-			return err
-		}
-		return a.Print(saved, saved.write)
+		return save(fetched)
 	})
 	return cmd
 }
@@ -148,11 +157,11 @@ func (a *app) saveReceipt(c *cli.Connection, r *client.Receipt, named string) (*
 }
 
 func (s *savedReceipt) write(w io.Writer) {
-	writeScore(w, s.Score)
+	writeProved(w, s.Proved)
 	extent := "in full"
 	if s.Short {
 		extent = "as far as a short one goes"
-	} else if s.Score.InferenceProved && !s.InferenceChecked {
+	} else if s.Score != nil && s.Score.InferenceProved && !s.InferenceChecked {
 		extent = "but for its proofs of inference, which need --model"
 	}
 	fmt.Fprintf(w, "\nThe receipt was checked %s, and is in %s. \"tallyboard verify\" checks it again, offline.\n", extent, s.File)
@@ -183,11 +192,7 @@ func (a *app) verify() *cobra.Command {
 			if proved.Short {
 				fmt.Fprint(w, "It is a short receipt: the hospitals' proofs were taken on the members' word.\n\n")
 			}
-			if proved.Step != nil {
-				writeStep(w, proved.Step)
-			} else {
-				writeScore(w, proved.Score)
-			}
+			writeProved(w, proved)
 			writeAllCautions(w, proved.NotProved)
 		})
 	})
@@ -238,7 +243,12 @@ func checkOffline(cmd *cobra.Command, run func(*offline, *identity.Trust, io.Rea
 	cmd.Flags().StringVar(&o.modelFile, "model", "", "also check that this `FILE` is the one that was submitted, and with it the proofs of inference")
 }
 
-func writeStep(w io.Writer, step *receipt.ProvedStep) {
+func writeProved(w io.Writer, proved *receipt.Proved) {
+	step := proved.Step
+	if step == nil {
+		writeScore(w, proved.Score)
+		return
+	}
 	fmt.Fprintf(w, "Number %d is a step of the centred round of %s. It takes the finalists' scores and the earlier steps from the ledger, and their own receipts prove those.\n", step.Tally, step.Challenge)
 	if step.Ranking != nil {
 		fmt.Fprintln(w, "\nTEAM\tRANKED AS\tDEVIATION\tSUBMISSION")

@@ -101,7 +101,8 @@ func TestACentredRound(t *testing.T) {
 	c.expect("those are the proved ones", "verify", filepath.Join("all", "sepsis-17.receipt"))
 	c.expect("TEAM RANKED AS DEVIATION", "verify", filepath.Join("all", "sepsis-18.receipt"))
 	c.expect("since a centred round can follow this score", "status", "9")
-	c.expect("is a step of the centred round", "status", "18")
+	c.expect("there is no submission 18", "status", "18", "--timeout", "10s")
+	c.expect("TEAM RANKED AS DEVIATION", "receipt", "18", "--timeout", "20s")
 	c.audit()
 }
 

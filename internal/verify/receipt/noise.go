@@ -24,14 +24,10 @@ func (c *check) noise() (string, error) {
 	if seal.Spent > form.OwnBudget(c.spec.Noise) || seal.Cost > form.MostForOneScore(terms.Noise) {
 		return "", errors.New("the score has too little noise for the privacy budget")
 	}
-	if t.Step != nil {
-		return fmt.Sprintf("each hospital added bounded noise, in a direction set by a coin that %d members tossed after the seal: %s", c.key.Threshold(), score.BudgetOf(terms, seal.Spent)), nil
+	var p fmt.Stringer = score.BudgetOf(terms, seal.Spent)
+	if row, err := state.RowOf(t); err == nil && t.Step == nil { // the step for the submission has read it
+		p = score.PrivacyOf(c.spec, row)
 	}
-	row, err := state.RowOf(t)
-	if err != nil {
-		return "", err
-	}
-	p := score.PrivacyOf(c.spec, row)
 	withdrawn := ""
 	if most := c.spec.Noise.Withdrawals; most > 0 {
 		withdrawn = fmt.Sprintf(" left out at most %d records as withdrawn, and", most)

@@ -161,6 +161,14 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 // Metric returns the figure with this name, or nil if it is undefined or there is none.
 func (s *Score) Metric(name string) *float64 { return s.Metrics.Named(name) }
 
+// Baseline is [Result.Baseline], but nil in a sealed final whose tables are too noisy to give it. The summed figure can be sharp all the same.
+func (s *Score) Baseline(metric string) *float64 {
+	if s.merit.FairShare != 0 && s.largeNoise() != "" {
+		return nil
+	}
+	return s.Result.Baseline(metric)
+}
+
 // addMerit completes a score whose results are filled in.
 func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 	tries := spec.Noise.GetScoresPerTeam()

@@ -51,6 +51,8 @@ func TestASealedFinalRanksEveryFinalistByAnyFigure(t *testing.T) {
 			for _, r := range ranked {
 				isTied := func(tie board.Tie) bool { return tie[0] <= r.Rank && r.Rank <= tie[1] }
 				switch {
+				case by == "brier" && r.Baseline(by) != nil && math.Abs(*r.Baseline(by)-prevalence*(1-prevalence)) > 0.01: // R3402
+					t.Errorf("on %d records, a model that ignores the patient is said to get %v", records, *r.Baseline(by))
 				case r.Rank == 0 || r.NotRanked != "":
 					t.Errorf("on %d records, %s has no rank by %s, because %s", records, r.Team, by, r.NotRanked)
 				case !r.TiedIfFair.IsZero() && !(isTied(r.TiedIfFair) && r.Tied[0] <= r.TiedIfFair[0] && r.TiedIfFair[1] <= r.Tied[1]):

@@ -2,11 +2,12 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -25,7 +26,7 @@ func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			began, sent := time.Now(), 0
-			next := earning(newPace(), cancel, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
+			next := earning(func(rate float64) bool { return rate < 5 }, cancel, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
 			for ; sent < parts; sent++ {
 				if came, _ := next(); !came {
 					break
@@ -40,7 +41,7 @@ func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
 
 func TestAMemberWithASlowDiskCutsNoSourceOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		next := earning(newPace(), func() { t.Error("it cut a prompt source off") }, func() (bool, error) { return wait.For(t.Context(), time.Millisecond), nil })
+		next := earning(func(float64) bool { return true }, func() { t.Error("it cut a prompt source off") }, func() (bool, error) { return wait.For(t.Context(), time.Millisecond), nil })
 		for range 100 {
 			_, _ = next()
 			time.Sleep(time.Second)
@@ -48,41 +49,58 @@ func TestAMemberWithASlowDiskCutsNoSourceOff(t *testing.T) {
 	})
 }
 
-// fetchOnANarrowLine has honest sources among twelve members send a snapshot at one part, which is 1 MiB, a second.
-func fetchOnANarrowLine(t *testing.T, parts int) (tries int, took time.Duration) {
-	const faulty = 3
+// fetchAmongEleven takes a snapshot from source 0 first. Each source takes its time for a part, which is 1 MiB, and brings so many a second in a trial.
+// A trial has the line to itself, so the source's part waits meanwhile.
+func fetchAmongEleven(t *testing.T, parts int, forAPart func(source uint32) time.Duration, inATrial func(source uint32) float64) (tries int, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		p, began := newPace(), time.Now()
-		for whole := false; !whole; tries++ {
+		p, began := &pace{faulty: 3}, time.Now()
+		for source, whole := uint32(0), false; !whole; tries++ {
+			if tries > 0 {
+				source = p.preferred[tries-1]
+			}
 			ctx, cancel := context.WithCancel(t.Context())
-			next := earning(p, cancel, func() (bool, error) { return wait.For(ctx, time.Second), nil })
+			next := earning(func(rate float64) bool {
+				return p.findsQuicker(slices.Delete(lists.UpTo[uint32](11), int(source), int(source)+1), rate, func(other uint32) float64 {
+					time.Sleep(trialTime)
+					return inATrial(other)
+				})
+			}, cancel, func() (bool, error) { return wait.For(ctx, forAPart(source)), nil })
 			whole = true
 			for i := 0; i < parts && whole; i++ {
 				whole, _ = next()
+				whole = whole && ctx.Err() == nil
 			}
 			cancel()
-			p.ranOut()
-			if p.slow > faulty {
-				p.allowMore(faulty)
-			}
 		}
 		took = time.Since(began)
 	})
 	return tries, took
 }
 
+// fetchOnANarrowLine has honest sources among twelve members send a snapshot at one part a second.
+func fetchOnANarrowLine(t *testing.T, parts int) (tries int, took time.Duration) {
+	return fetchAmongEleven(t, parts, func(uint32) time.Duration { return time.Second }, func(uint32) float64 { return 1 })
+}
+
 // K18
-func TestASnapshotOnANarrowLineIsBegunAgainOnlyUntilAnHonestSourceWasTried(t *testing.T) {
-	if tries, took := fetchOnANarrowLine(t, 1000); tries > 5 {
+func TestASnapshotOnANarrowLineIsNeverBegunAgain(t *testing.T) {
+	if tries, took := fetchOnANarrowLine(t, 1000); tries > 1 || took > 1030*time.Second {
 		t.Errorf("it took %d tries, and %v", tries, took)
 	}
 }
 
 func TestASnapshotThatTheLineCarriesWithinAMinuteComesWithinOne(t *testing.T) {
-	if bugtest.StillOpen(t, "K18") {
-		return
-	}
 	if _, took := fetchOnANarrowLine(t, 50); took > time.Minute {
 		t.Errorf("it took %v", took)
+	}
+}
+
+func TestLiarsThatAreQuickOnlyInTrialsCostASnapshotSeconds(t *testing.T) {
+	forAPart := func(source uint32) time.Duration {
+		return map[bool]time.Duration{true: time.Hour, false: time.Second}[source < 3]
+	}
+	inATrial := func(source uint32) float64 { return map[bool]float64{true: 100, false: 1}[source < 3] }
+	if tries, took := fetchAmongEleven(t, 1000, forAPart, inATrial); took > 1120*time.Second {
+		t.Errorf("it took %d tries, and %v", tries, took)
 	}
 }

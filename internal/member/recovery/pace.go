@@ -1,53 +1,64 @@
 package recovery
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// A pace is how slowly a snapshot may come. A liar could send a part now and then for hours. So each source has a time by which it
-// may fall behind, and is given more only once an honest one may have needed more. It is for one goroutine.
+// A source that brings a part in each amplePart, or 10 MiB a second, is never left. Another is tried for trialTime.
+const amplePart, trialTime = partTimeout / 100, time.Second
+
+// A pace says when to leave the source of a snapshot. That loses all that has come, since the next one's state is of another height.
+// But a liar could send a part now and then for hours. So a slow source is left exactly if another is seen to be much quicker. It is for one goroutine.
 type pace struct {
-	allowed time.Duration
-	perPart time.Duration // what each part earns
-
-	slow     int           // sources that have run out of time at this pace
-	quickest time.Duration // the least that any of those took for a part, on average
-
-	waited time.Duration // for the latest source
-	parts  int           // that it was asked for
+	faulty int
+	// preferred has those for which a source has been left, in order. They get no further trial, since a liar could be quick only in those.
+	preferred []uint32
 }
 
-// newPace never cuts off a source that keeps to 10 MiB a second, however large the state.
-func newPace() *pace { return &pace{allowed: partTimeout, perPart: partTimeout / 100} }
-
-// ranOut notes that the latest source was cut off.
-func (p *pace) ranOut() {
-	if took := p.waited / time.Duration(max(p.parts, 1)); p.slow == 0 || took < p.quickest {
-		p.quickest = took
+// findsQuicker tries f others, and prefers the first that brings over twice so many parts a second. If none does, the source or one of those is honest.
+func (p *pace) findsQuicker(others []uint32, rate float64, try func(uint32) float64) bool {
+	trials := min(max(p.faulty, 1), len(others))
+	fresh := slices.DeleteFunc(slices.Clone(others), func(id uint32) bool { return slices.Contains(p.preferred, id) })
+	if len(fresh) < trials {
+		fresh = others // an honest one may have failed only for a while
 	}
-	p.slow++
-}
-
-// allowMore doubles the times. If more than f sources were slow, one was honest, so the quickest shows what the line carries, and no liar can make that less.
-func (p *pace) allowMore(faulty int) {
-	p.allowed = min(2*p.allowed, 24*time.Hour)
-	p.perPart = max(p.perPart, p.allowed/100)
-	if p.slow > faulty {
-		p.perPart = max(p.perPart, 2*p.quickest)
+	for _, id := range fresh[:trials] {
+		if try(id) > 2*rate {
+			p.preferred = append(p.preferred, id)
+			return true
+		}
 	}
-	p.slow = 0
+	return false
 }
 
-// earning returns a next that cuts its source off once that has used up its time. Each part earns some, and no more than the allowed
-// time can be saved up. A part is asked for only once the last was full and true. The time that this member takes to store one is not the source's.
-func earning[T any](p *pace, cutOff func(), next func() (T, error)) func() (T, error) {
-	left := p.allowed
-	p.waited, p.parts = 0, 0
-	return func() (T, error) {
-		asked, stall := time.Now(), time.AfterFunc(left, cutOff)
-		defer stall.Stop()
-		part, err := next()
-		took := time.Since(asked)
-		p.waited, p.parts = p.waited+took, p.parts+1
-		left = min(left-took+p.perPart, p.allowed)
-		return part, err
+// earning returns a next that has its source judged once that has used up its time, by the parts a second since it fell behind. Each part earns some time,
+// and each judgement that it passes doubles what can be saved up. A part is asked for only once the last was full and true. The time to store one is not the source's.
+func earning[T any](isOutpaced func(rate float64) bool, cutOff func(), next func() (T, error)) func() (T, error) {
+	allowed, left, parts := partTimeout, partTimeout, 0
+	return func() (part T, err error) {
+		came := make(chan struct{})
+		go func() {
+			defer close(came)
+			part, err = next()
+		}()
+		for asked := time.Now(); ; asked = time.Now() {
+			select {
+			case <-came:
+				left, parts = left-time.Since(asked)+amplePart, parts+1
+				if left >= allowed {
+					left, parts = allowed, 0
+				}
+				return part, err
+			case <-time.After(left):
+			}
+			if isOutpaced(float64(parts+1) / (allowed + time.Duration(parts)*amplePart).Seconds()) {
+				cutOff()
+				<-came
+				return part, err
+			}
+			allowed *= 2
+			left, parts = allowed, 0
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -118,7 +120,7 @@ func adoptRestored(dir string) error {
 type restoration struct {
 	*Recovery
 	generation checkpoint.Generation // this member's, a newer one that it can follow, or the one that it goes back to
-	*pace
+	pace
 }
 
 // A snapshotKind says how to ask for a snapshot, and how to learn that its checkpoint and the state of consensus are true.
@@ -136,27 +138,23 @@ func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation
 	if _, err := os.Stat(r.path(restoredDir)); err == nil {
 		return errRestored
 	}
-	s := &restoration{Recovery: r, generation: generation, pace: newPace()}
+	s := &restoration{Recovery: r, generation: generation, pace: pace{faulty: r.faulty()}}
 	agreed := snapshotKind{decided, mesh.Source.GetSnapshot, r.agreedBootstrapStates}
 	if assured > r.startHeight+snapshotLag {
 		agreed.near = assured
 	}
 	for began, ok := time.Now(), true; ok && time.Since(began) < restorePatience; ok = wait.For(ctx, time.Second) {
-		allowed := s.allowed
+		left := len(s.preferred)
 		if err := s.fromAny(ctx, agreed); err != nil {
 			return err
 		}
 		// One member's state is taken only if no f+1 have one, since its certified state may be older.
 		if agreed.near > assured || time.Since(began) > restorePatience/2 {
-			slow := s.slow
 			if err := s.fromAny(ctx, snapshotKind{agreed.near, mesh.Source.GetCertifiedSnapshot, s.certifiedBootstrapState}); err != nil {
 				return err
 			}
-			if s.slow > slow {
-				s.allowMore(s.faulty())
-			}
 		}
-		if s.allowed > allowed {
+		if len(s.preferred) > left {
 			began = time.Now()
 		}
 	}
@@ -167,14 +165,16 @@ func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation
 }
 
 func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
-	for _, source := range s.sources() {
+	for sources := s.sources(); len(sources) > 0; {
+		source, left := sources[0], len(s.preferred)
+		sources = sources[1:]
 		if err := os.RemoveAll(s.path(restoringDir)); err != nil {
 			return err
 		}
 		if err := s.from(ctx, source, kind); err != nil {
 			s.Log.Info("a member gave no snapshot", "member", source.ID, "error", err)
-			if s.slow > s.faulty() {
-				s.allowMore(s.faulty())
+			if len(s.preferred) > left {
+				sources = slices.Concat(slices.DeleteFunc(s.sources(), func(other mesh.Source) bool { return other.ID != s.preferred[left] }), sources)
 			}
 			continue
 		}
@@ -243,14 +243,27 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	if err != nil {
 		return err
 	}
-	err = s.fill(db, at, checked, earning(s.pace, cancel, next))
-	if ctx.Err() != nil {
-		s.ranOut()
-	}
+	err = s.fill(db, at, checked, earning(func(rate float64) bool { return s.isOutpaced(ctx, source, kind, rate) }, cancel, next))
 	if err == nil && s.isCertified(first) {
 		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
 	}
 	return errors.Join(err, db.Close())
+}
+
+// isOutpaced is [pace.findsQuicker] among the other peers. It checks nothing that they send, since any bytes show what the line carries.
+func (s *restoration) isOutpaced(ctx context.Context, source mesh.Source, kind snapshotKind, rate float64) bool {
+	others := slices.DeleteFunc(s.sources(), func(other mesh.Source) bool { return other.ID == source.ID })
+	ids := lists.Map(others, func(other mesh.Source) uint32 { return other.ID })
+	return s.findsQuicker(ids, rate, func(id uint32) float64 {
+		var received atomic.Int64
+		ctx, cancel := context.WithTimeout(link.WithProgress(ctx, &received), trialTime)
+		defer cancel()
+		began := time.Now()
+		stream, err := kind.open(others[slices.Index(ids, id)], ctx, new(wire.Empty))
+		for err == nil && stream.Receive() {
+		}
+		return float64(received.Load()) / link.SnapshotPartBytes / time.Since(began).Seconds()
+	})
 }
 
 // check returns what consensus needs to start at a snapshot's checkpoint, if that is true.

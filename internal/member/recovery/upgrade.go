@@ -122,7 +122,7 @@ func (u *Upgrade) Standing() *wire.Standing {
 // Run returns [ErrStartAgain] once the ledger at the base is ready for the next start.
 func (u *Upgrade) Run(ctx context.Context) error {
 	u.Log.Info("the ledger is under earlier rules; looking for the other members, to upgrade it", "rules", u.standing.Head.Rules, "height", u.standing.Head.Height)
-	slow, logged := newPace(), time.Now()
+	logged := time.Now()
 	for ok := true; ok; ok = wait.For(ctx, upgradeEvery+50*consensus.Crowding(len(u.Known().Latest().Members))) {
 		s, err := u.survey(ctx)
 		if err != nil {
@@ -130,7 +130,7 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		}
 		var waiting error
 		if next := s.signedUpgrade(u.Known()); next != nil {
-			waiting, err = u.enter(ctx, next, slow)
+			waiting, err = u.enter(ctx, next)
 		} else {
 			waiting, err = u.signIfSafe(s)
 		}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/vfs"
@@ -22,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -162,7 +164,7 @@ func (u *Upgrade) storedSignature() (*wire.Standing, error) {
 }
 
 // enter builds the ledger at a generation's base, from this member's own or from a peer's. It returns what it waits for, or why the start ends.
-func (u *Upgrade) enter(ctx context.Context, next checkpoint.Generation, slow *pace) (waiting, _ error) {
+func (u *Upgrade) enter(ctx context.Context, next checkpoint.Generation) (waiting, _ error) {
 	own, base := u.standing, next.Plan().Base
 	if !next.Follows(own.Recoveries) || own.Head.Height > base.Height+1 || u.certified > base.Height {
 		return nil, fmt.Errorf("the members hold different histories: a quorum has upgraded the ledger from block %d, and given up blocks that this member holds. "+
@@ -179,45 +181,46 @@ func (u *Upgrade) enter(ctx context.Context, next checkpoint.Generation, slow *p
 		return nil, u.finish(db, next)
 	}
 	u.Log.Info("fetching the base of the upgrade", "height", own.Head.Height, "base", base.Height)
-	waiting = errors.New("no member has given the base yet; start those that held it")
-	for _, source := range u.Peers.Sources(u.Known().Latest()) {
+	for sources := u.Peers.Sources(u.Known().Latest()); len(sources) > 0; {
 		if err := os.RemoveAll(filepath.Join(u.Dir, restoringDir)); err != nil {
 			return nil, err
 		}
-		db, err := u.fetchBase(ctx, source, base, slow)
+		var last mesh.Source
+		db, err := u.fetchBase(ctx, sources, &last, base)
 		if err == nil {
 			return nil, u.finish(db, next)
 		}
-		u.Log.Debug("a member gave no base", "member", source.ID, "error", err)
+		u.Log.Debug("no base came", "last member", last.ID, "error", err)
+		sources = slices.DeleteFunc(sources, func(source mesh.Source) bool { return last == mesh.Source{} || source.ID == last.ID })
 	}
-	if slow.slow > 0 {
-		slow.allowMore(identity.Faulty(len(u.Known().Latest().Members)))
-	}
-	return waiting, nil
+	return errors.New("no member has given the base yet; start those that held it"), nil
 }
 
-// fetchBase returns a new database with the base's state.
-func (u *Upgrade) fetchBase(ctx context.Context, source mesh.Source, base *wire.Checkpoint, slow *pace) (*statedb.DB, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// The first part is small, so a paused peer is soon passed over.
-	brief, stop := context.WithTimeout(ctx, partTimeout/5)
-	defer stop()
-	if _, err := source.GetBase(brief, new(wire.BaseRequest)); err != nil {
+// fetchBase returns a new database with the base's state. Every member has the same parts, so each comes from whichever is prompt.
+// It sets last to the source of the last that it has asked for, which may be false, or to none if that did not come.
+func (u *Upgrade) fetchBase(ctx context.Context, sources []mesh.Source, last *mesh.Source, base *wire.Checkpoint) (*statedb.DB, error) {
+	type given struct {
+		*wire.SnapshotPart
+		by mesh.Source
+	}
+	line, number := link.NewLine(), uint32(0)
+	next := func() (*wire.SnapshotPart, error) {
+		request := &wire.BaseRequest{Part: number}
+		part, err := link.Fetch(link.InBackground(ctx, link.SnapshotPartBytes), line, sources, askNextAfter, partTimeout, func(ctx context.Context, source mesh.Source) (given, error) {
+			part, err := source.GetBase(ctx, request)
+			return given{part, source}, err
+		})
+		*last, number = part.by, number+1
+		return part.SnapshotPart, err
+	}
+	if _, err := next(); err != nil { // the first part has only the checkpoint
 		return nil, err
 	}
 	db, err := statedb.Open(filepath.Join(u.Dir, restoringDir, stateDir))
 	if err != nil {
 		return nil, err
 	}
-	var part uint32
-	err = replica.Restore(db, base, earning(slow, cancel, func() (*wire.SnapshotPart, error) {
-		part++
-		return source.GetBase(ctx, &wire.BaseRequest{Part: part})
-	}))
-	if ctx.Err() != nil {
-		slow.ranOut()
-	}
+	err = replica.Restore(db, base, next)
 	if err == nil && base.TimeMs-u.standing.Head.TimeMs > longAbsence.Milliseconds() {
 		err = beginRebuildIn(u.Dir)
 	}

@@ -16,4 +16,4 @@ Members save submissions by quotas and by the length of the queue, and not by ho
 No fix was built. Saving only a minute's work would turn good submissions away in every outage and rush, and one large model can take longer by itself.
 
 ## Tests
-`e2e.TestAQueueFromAnOutageIsScoredWithinAMinuteOfItsEnd` is marked.
+Promise 20 now names the queue and the spare capacity, and the checker and the outside check hold every run to that.

@@ -47,7 +47,7 @@ type outsideFault struct {
 
 func (r *run) schedule(c *local.Consortium, start time.Time, statuses []player.Status) (s checker.Schedule, _ error) {
 	for _, status := range statuses {
-		s.Faults = append(s.Faults, status.Faults...)
+		s.Faults, s.Returns = append(s.Faults, status.Faults...), append(s.Returns, status.Returns...)
 	}
 	if r.plan.OutsideFaultsUntil == 0 {
 		return s, nil

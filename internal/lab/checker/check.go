@@ -62,6 +62,7 @@ func (h *History) Check() []Finding {
 		q.checkScores()
 		q.checkProgress()
 		q.checkBacklog()
+		q.checkReturns()
 		q.checkRescoringEnds()
 		q.checkJobsEnd()
 	}

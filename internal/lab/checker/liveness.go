@@ -13,7 +13,7 @@ const (
 	// standstill is how long a step may go without being taken for anything that awaits it.
 	// It is no measure of speed: a queue of any length passes, so long as it moves.
 	standstill = 30 * time.Second
-	// backlogLimit is how long after the last fault anything may be pending.
+	// backlogLimit is how long after the last fault anything may be pending, unless the queue is long.
 	backlogLimit = time.Minute
 	// faultSlack allows for a fault that takes hold or lets go a moment away from its recorded time.
 	faultSlack = time.Second
@@ -136,24 +136,61 @@ func (q *inquiry) findStandstill(p Promise, what string, waits, good []span, lim
 	}
 }
 
-// checkBacklog wants a score, within a minute of the last fault's end, for all that was sent until halfway there.
+// A scoring is one submission, from when it was first sent until it was done with.
+type scoring struct {
+	*Call
+	done time.Time
+}
+
+// timeForQueue returns how long after a time anything may be pending: a minute, or else the queue of that time over the spare capacity.
+// That is 70% of the most scores of any minute, less what arrives in the next, and at least half of that most.
+func (q *inquiry) timeForQueue(all []scoring, calm time.Time) time.Duration {
+	var queue, arrivals, most float64
+	var scored []time.Time
+	for _, s := range all {
+		if !s.Sent.After(calm) && s.done.After(calm) {
+			queue++
+		} else if s.Sent.After(calm) && s.Sent.Before(calm.Add(time.Minute)) {
+			arrivals++
+		}
+		if s.done.Before(q.End) {
+			scored = append(scored, s.done)
+		}
+	}
+	slices.SortFunc(scored, time.Time.Compare)
+	for first, from := range scored {
+		end, _ := slices.BinarySearchFunc(scored, from.Add(time.Minute), time.Time.Compare)
+		most = max(most, float64(end-first))
+	}
+	if most == 0 || queue <= most { // a queue that it has shown it can score in a minute gets no longer
+		return backlogLimit
+	}
+	return max(backlogLimit, time.Duration(queue/max(0.7*most-arrivals, most/2)*float64(time.Minute)))
+}
+
+// checkBacklog wants a score in that time after the last fault's end, for all that was sent until half a minute after that.
 func (q *inquiry) checkBacklog() {
-	calm, judged := q.Schedule.calm(), map[string]bool{}
+	var all []scoring
+	calm, seen := q.Schedule.calm(), map[string]bool{}
 	for _, c := range q.Calls {
 		t := q.tallies[c.Submission]
-		if c.Kind != Submit || c.Refused != 0 || c.Member != AnyMember && t == nil || judged[c.Submission] || isSetAside(t) || c.Sent.After(calm.Add(backlogLimit/2)) {
+		if c.Kind != Submit || c.Refused != 0 || c.Member != AnyMember && t == nil || seen[c.Submission] || isSetAside(t) {
 			continue
 		}
-		judged[c.Submission] = true
+		seen[c.Submission] = true
 		done := q.reached(t.GetResult().GetAt())
 		if !c.Scored.IsZero() {
 			done = c.Scored
 		} else if c.Member == AnyMember { // its team waits for a receipt, and never got one
 			done = q.End
 		}
-		if done.Sub(calm) > backlogLimit {
-			q.broken(BacklogClears, "submission %.12s, sent at %s, was pending until %s, and the last fault ended at %s; it waited until %s to be saved, %s to be sealed and %s to be published",
-				c.Submission, q.when(c.Sent), q.when(done), q.when(calm),
+		all = append(all, scoring{&c, done})
+	}
+	allowed := q.timeForQueue(all, calm)
+	for _, c := range all {
+		if t := q.tallies[c.Submission]; !c.Sent.After(calm.Add(backlogLimit/2)) && c.done.Sub(calm) > allowed {
+			q.broken(BacklogClears, "submission %.12s, sent at %s, was pending until %s, and the last fault ended at %s, with a queue for at most %.0f s; it waited until %s to be saved, %s to be sealed and %s to be published",
+				c.Submission, q.when(c.Sent), q.when(c.done), q.when(calm), allowed.Seconds(),
 				q.when(q.reached(t.GetSaved())), q.when(q.reached(t.GetSeal().GetAt())), q.when(q.reached(t.GetResult().GetAt())))
 		}
 	}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -35,9 +37,40 @@ type Rebuild struct {
 	Lost time.Time
 }
 
+// A Return is a time in which a member answered nothing, from the loss of its disk on.
+type Return struct {
+	Node string    `json:"node"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+	// Bytes is what its data folder then held, and Mbit the rate of its line, or 0 if that is not emulated.
+	Bytes int64   `json:"bytes"`
+	Mbit  float64 `json:"mbit"`
+}
+
+// allowed takes the disk to be as quick as the line.
+func (r Return) allowed() time.Duration {
+	const mostMbit = 1000
+	return max(comeBack, time.Duration(float64(r.Bytes)*8/(0.7*1e6*min(cmp.Or(r.Mbit, mostMbit), mostMbit))*float64(time.Second)))
+}
+
+// checkReturns finds a member that stayed away for longer than its bytes allow, while it was unharmed and a quorum of the others could vote.
+func (q *inquiry) checkReturns() {
+	for _, r := range q.Schedule.Returns {
+		if slices.ContainsFunc(q.rosters(), func(roster Roster) bool { return !roster.has(r.Node) }) {
+			continue // it answers nothing while it is out of office
+		}
+		good := q.spans(q.harm(), func(faults []Fault) bool {
+			isHarmed := slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == r.Node })
+			return !isHarmed && q.quorumsUp(append(faults, Fault{Node: r.Node, Do: workload.Kill}), false) == len(q.byEpoch)
+		})
+		q.findStandstill(MembersComeBack, fmt.Sprintf("%s did not come back, with %d MB", r.Node, r.Bytes/1e6), []span{{r.From, r.To}}, good, r.allowed())
+	}
+}
+
 // Check takes some reports from the other members, asks this one until it answers, and then looks for them in its folder.
 // Call it while the member is down, and end ctx before it loses its disk again or is made to lie: there is then no verdict.
-func (r Rebuild) Check(ctx context.Context) (findings []Finding, sampled int, err error) {
+// It tells ended when the member has answered, or is asked no more.
+func (r Rebuild) Check(ctx context.Context, ended func(time.Time)) (findings []Finding, sampled int, err error) {
 	w, err := newWatcher(Setting{Trust: r.Trust, Newcomers: r.Newcomers}, r.Lost)
 	if err != nil {
 		return nil, 0, err
@@ -52,6 +85,7 @@ func (r Rebuild) Check(ctx context.Context) (findings []Finding, sampled int, er
 	go func() { samples <- w.sampleReports(sampling, r.Lost) }()
 	for wait.For(ctx, askEvery) && !own.answers(ctx) {
 	}
+	ended(time.Now())
 	stop()
 	missing := <-samples
 	sampled = len(missing)

@@ -69,6 +69,21 @@ func (s *scene) fault(node string, do workload.Action, from, to uint64) {
 	s.Schedule.Faults = append(s.Schedule.Faults, Fault{Node: node, Do: do, From: s.at(from), To: s.at(to)})
 }
 
+// queue has submissions wait out an outage that ends after 20 s, and then be scored so many seconds apart.
+func (s *scene) queue(length, apart uint64) {
+	s.fault("m0", workload.Kill, 12, 20)
+	s.fault("m1", workload.Cut, 12, 20)
+	for n := range length {
+		s.score(10, 21+(n+1)*apart, 22+(n+1)*apart, everyone)
+	}
+}
+
+// loseDisk has a member start on an empty one after 20 s.
+func (s *scene) loseDisk(back uint64, bytes int64) {
+	s.fault("m3", workload.Wipe, 10, 20)
+	s.Schedule.Returns = append(s.Schedule.Returns, Return{Node: "m3", From: s.at(10), To: s.at(back), Bytes: bytes})
+}
+
 func (s *scene) vouch(height uint64, members int, v *wire.Vouch) {
 	b := s.Ledger.Blocks[height-1]
 	for _, key := range s.members[:members] {

@@ -11,6 +11,8 @@ import (
 // A Schedule is the harm that was done during a run.
 type Schedule struct {
 	Faults []Fault
+	// Returns say how long members were away after losing their disks.
+	Returns []Return
 	// Outside is when the last of any other harm ended, which made no node lie. If there was some,
 	// nothing can be said of who was left out, or of how long things took until then.
 	Outside time.Time

@@ -46,6 +46,8 @@ type Status struct {
 	Reads    *Reads `json:"reads,omitempty"`
 	// Faults are those that have been played on this machine's nodes.
 	Faults []checker.Fault `json:"faults,omitempty"`
+	// Returns are those of its members from lost disks.
+	Returns []checker.Return `json:"returns,omitempty"`
 	// Withdrawals are those of this machine's hospitals.
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 	// Findings are what the checker found on this machine's disks and in its traffic.

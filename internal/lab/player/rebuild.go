@@ -2,11 +2,24 @@ package player
 
 import (
 	"context"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/checker"
 )
+
+// bytesUnder passes over files that go while it counts.
+func bytesUnder(folder string) (total int64) {
+	_ = filepath.Walk(folder, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
 
 // followRebuild has the checker follow a member that has lost its disk, until it loses another, or lies, or the run ends.
 func (p *player) followRebuild(ctx context.Context, n *node, lost time.Time) {
@@ -15,7 +28,10 @@ func (p *player) followRebuild(ctx context.Context, n *node, lost time.Time) {
 	n.endRebuild = func() { cancel(); <-ended }
 	go func() {
 		defer close(ended)
-		findings, sampled, err := checker.Rebuild{Trust: p.consortium.Trust, Newcomers: p.Layout.Newcomers, Member: n.index, Folder: n.Data(), Lost: lost}.Check(ctx)
+		findings, sampled, err := checker.Rebuild{Trust: p.consortium.Trust, Newcomers: p.Layout.Newcomers, Member: n.index, Folder: n.Data(), Lost: lost}.Check(ctx, func(ended time.Time) {
+			back := checker.Return{Node: n.Name, From: lost, To: ended, Bytes: bytesUnder(n.Data()), Mbit: p.Plan.Network.MemberMbit}
+			_ = p.remember(func(m *memory) { m.Status.Returns = slices.Concat(m.Status.Returns, []checker.Return{back}) }) // as below
+		})
 		if err != nil {
 			findings = []checker.Finding{{Promise: checker.RebuildsFirst, Evidence: "it could not be checked: " + err.Error()}}
 		}

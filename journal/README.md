@@ -263,3 +263,5 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-model-that-hospitals-run](2027-01-10-a-model-that-hospitals-run.md) | why the terms fix an external model's one submission, which bins suit a validation, and how its report is made |
 | [no-deviation-between-sites](2027-01-10-no-deviation-between-sites.md) | what a sum of squares tells of one site, and why no report has it |
 | [a-national-deadline](2027-01-10-a-national-deadline.md) | 250 hospitals, 100 members and the rush on many machines, and what held the readers' memory |
+| [only-the-bytes-that-a-reader-checks](2027-01-10-only-the-bytes-that-a-reader-checks.md) | receipts without proofs of inference, tosses that are kept once, and what a member keeps for a score |
+| [back-at-the-speed-of-the-line](2027-01-10-back-at-the-speed-of-the-line.md) | a member's return from a lost disk, and the new words of promises 19 and 20 |

@@ -77,7 +77,7 @@ func (m *member) copyEverything(ctx context.Context) error {
 		return err
 	}
 	for warned := time.Now(); ; wait.For(ctx, 250*time.Millisecond) {
-		missing, err := blobs.Pass(ctx)
+		_, missing, err := blobs.Pass(ctx)
 		stays := identity.MemberByKey(m.replica.Roster(), m.key.Public()) != nil
 		switch blocks := m.replication.checkBlocks(); {
 		case err != nil:

@@ -1,21 +1,19 @@
 # K18: a member can take many minutes to come back from a lost disk
 
-**Status:** open. The worst waste is fixed. Replace one disk at a time, and wait for that member's `/health/whole`.
+**Status:** fixed. It comes back at about the speed of its line, and promise 19 states its time by its bytes.
 
 **Found by:** a review of the promises against the code.
 
 ## How it showed
 On a simulated line of 1 MiB a second, a member of twelve took 17 tries and 50 minutes for a snapshot of 1,000 MiB, which that line carries in 17 minutes.
+On a line of 1 Gbit/s it fetched its evidence at 39% of that, and at 21% with three faulty sources.
 
 ## Cause
-A source must keep to a pace, since a liar could drip for hours. That began at 10 MiB a second, and was only halved after each f+1 sources.
+A source of a snapshot had to keep to a pace, since a liar could drip for hours, and the pace was found by throwing tries away. Each report was a call of its own, to a member drawn at random.
 
-## What is fixed
-One of f+1 slow sources is honest, so the quickest of them now sets the pace. That snapshot takes five tries.
-
-## What stays
-The first f+1 tries are still thrown away, so 50 MiB take 94 s there, and took 193. To keep them, a snapshot would have to go on from another member, whose state is of another height. That was not tried, for lack of time.
-Nor were blobs fetched several in a call. No program can bring a day's 9 GB of them within a minute on a line of under 1.2 Gbit/s.
+## Fix
+A slow source is left only for one that is seen to be quicker. Reports come in pages, from whichever member has the fewest calls under way, and a rebuild saves its progress.
+[The journal](../2027-01-10-back-at-the-speed-of-the-line.md) has the figures. No program can bring a day's 9 GB within a minute on a line of under 1.2 Gbit/s, so the promise has changed too.
 
 ## Tests
-`recovery.TestASnapshotOnANarrowLineIsBegunAgainOnlyUntilAnHonestSourceWasTried`, seen to fail. `TestASnapshotThatTheLineCarriesWithinAMinuteComesWithinOne` is marked.
+`recovery.TestASnapshotThatTheLineCarriesWithinAMinuteComesWithinOne`, which was marked, and those of promise 3301. `make bench-return` times it.

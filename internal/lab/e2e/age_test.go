@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -104,6 +105,16 @@ func folderBytes(dir string) (size int64) {
 	return size
 }
 
+func madeUpModel(number uint64) []byte {
+	model := fmt.Append(nil, number)
+	if *returnedScores == 0 || number == 1 {
+		return model
+	}
+	weights := make([]byte, realModelBytes[number%uint64(len(realModelBytes))])
+	rand.NewChaCha8([32]byte{}).Read(weights)
+	return append(model, weights...)
+}
+
 func madeUpReport(number uint64, seat uint32) []byte {
 	if *returnedScores > 0 {
 		return realSizedReport(number, seat)
@@ -187,7 +198,7 @@ func agedChallenge(number int) string {
 	return "sepsis"
 }
 
-// pretendScores is [lt.Consortium.Pretend] for many tallies in three blocks. Each model's bytes are its tally's number.
+// pretendScores is [lt.Consortium.Pretend] for many tallies in three blocks. Each model begins with its tally's number.
 func pretendScores(l *lt.Consortium, first, count int) {
 	accept := func(entries ...[]byte) { // a millisecond apart, so that the ledger's time stays behind the clock
 		for _, verdict := range l.BlockAt(l.At.TimeMs+1, l.NextProposer(), entries...).Verdicts {
@@ -202,7 +213,10 @@ func pretendScores(l *lt.Consortium, first, count int) {
 		if (number-2)%ledger.DailyQuota == 0 {
 			invitations = append(invitations, l.Invite(agedChallenge(number), team))
 		}
-		offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: l.Submission(team, agedChallenge(number), fmt.Sprint(number), ledger.Day(l.At.TimeMs))})
+		submission := lt.Must(wire.Decode[wire.Submission](l.Submission(team, agedChallenge(number), fmt.Sprint(number), ledger.Day(l.At.TimeMs)).Payload))
+		model := madeUpModel(uint64(number))
+		submission.Model, submission.ModelBytes = wire.Hash(model), uint32(len(model))
+		offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: l.Key(team).Sign(l.Trust.ID, submission)})
 		for seat := range uint32(agedHospitals) {
 			reports.Reports = append(reports.Reports, &wire.ReportRef{Tally: uint64(number), Seat: seat, Hash: wire.Hash(madeUpReport(uint64(number), seat))})
 		}
@@ -228,7 +242,7 @@ func storePretendBlobs(l *lt.Consortium, dir string, first, last uint64) {
 	var storing errgroup.Group
 	storing.SetLimit(runtime.GOMAXPROCS(0))
 	for number := first; number <= last; number++ {
-		t, model := l.Tally(number), fmt.Append(nil, number)
+		t, model := l.Tally(number), madeUpModel(number)
 		storing.Go(func() error {
 			var blobs [][]byte
 			for i, seat := range t.Seal.Cohort {

@@ -104,7 +104,7 @@ func (c *cluster) keepOnlyReports(n *local.Node, s submission) {
 	ok(c.t, err)
 	defer store.Close()
 	pack := packs.Hash(s.id)
-	hashes, err := store.List(pack)
+	hashes, err := store.Index(pack)
 	ok(c.t, err)
 	var reports []packs.Item
 	for _, hash := range hashes {

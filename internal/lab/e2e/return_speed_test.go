@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,9 @@ var (
 
 // realReportBytes is the mean at 40 hospitals, with ten classes and the template's terms.
 const realReportBytes = 44_000
+
+// realModelBytes are those of the rush's linear models, networks and forests, in about its mix.
+var realModelBytes = []int{1500, 1500, 1500, 9400, 9400, 196_000}
 
 // realSizedReport is made up. Those who move and store a report look only at its hash and at its coin's proof, which a tally's
 // reports have in common here. The rest is zeros, so that the sources' one copy can be sparse. Nothing on its way is compressed.
@@ -131,6 +135,11 @@ func (c *cluster) lineSpeed(path relay.Path) float64 {
 	before, began := received.Load(), time.Now()
 	time.Sleep(4 * time.Second)
 	return float64(received.Load()-before) / time.Since(began).Seconds()
+}
+
+func cpuSecondsOf(n *local.Node) float64 {
+	fields := strings.Fields(string(lt.Must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID())))))
+	return float64(lt.Must(strconv.Atoi(fields[13]))+lt.Must(strconv.Atoi(fields[14]))) / 100
 }
 
 // routeBy has a member reach each peer along a way, from its next start on.
@@ -225,9 +234,11 @@ func TestAMemberComesBackAtTheSpeedOfItsLineOrDisk(t *testing.T) {
 		awaitLog := func(words string, before int) {
 			c.await(func() error { return atLeast(before+1, timesInLog(victim, words), "lines say "+words) })
 		}
-		ups, wholes := timesInLog(victim, "member is up"), timesInLog(victim, "member is fully replicated")
+		fetches, ups, wholes := timesInLog(victim, "fetching the ledger and"), timesInLog(victim, "member is up"), timesInLog(victim, "member is fully replicated")
 		stop, began := c.keepScoring(k, &sent), time.Now()
 		c.restart(victim)
+		awaitLog("fetching the ledger and", fetches)
+		joined := time.Since(began)
 		if name == "restart" {
 			for held := 0; held < *returnedScores/2; time.Sleep(200 * time.Millisecond) {
 				entries, _ := os.ReadDir(filepath.Join(victim.Data(), "evidence")) // there is none at first
@@ -237,13 +248,13 @@ func TestAMemberComesBackAtTheSpeedOfItsLineOrDisk(t *testing.T) {
 			c.restart(victim)
 		}
 		awaitLog("member is up", ups)
-		took := time.Since(began)
+		took, cpu := time.Since(began), cpuSecondsOf(victim)
 		awaitLog("member is fully replicated", wholes)
 		whole, peak, waits := time.Since(began), peakMemoryOf(victim), stop()
 		ok(t, rogue.Tell(c.Members[liar].Folder, ""))
 		rate := float64(all) / took.Seconds()
-		t.Logf("%s: %.2f GB in %.1f s is %.0f MB/s, or %.0f%% of the slower of its line's %.0f and its disk's %.0f; whole after %.1f s; peak memory %s; %d scores meanwhile, in a median of %v and at most %v",
-			name, float64(all)/1e9, took.Seconds(), rate/1e6, 100*rate/min(line, disk), line/1e6, disk/1e6, whole.Seconds(), peak, len(waits), waits[len(waits)/2], waits[len(waits)-1])
+		t.Logf("%s: %.2f GB in %.1f s is %.0f MB/s, or %.0f%% of the slower of its line's %.0f and its disk's %.0f; joined after %.1f s, and whole after %.1f; %.1f CPU-s since its last start, and at most %s; %d scores meanwhile, in a median of %v and at most %v",
+			name, float64(all)/1e9, took.Seconds(), rate/1e6, 100*rate/min(line, disk), line/1e6, disk/1e6, joined.Seconds(), whole.Seconds(), cpu, peak, len(waits), waits[len(waits)/2], waits[len(waits)-1])
 		victim.Kill()
 		c.checkSameReports(victim, source)
 	}

@@ -99,7 +99,7 @@ func (c *cluster) onDisk(n *local.Node, s submission) (reports, others int) {
 	store, err := packs.Open(folder)
 	ok(c.t, err)
 	defer store.Close()
-	hashes, err := store.List(packs.Hash(s.id))
+	hashes, err := store.Index(packs.Hash(s.id))
 	ok(c.t, err)
 	for _, hash := range hashes {
 		blob, err := store.Get(packs.Hash(s.id), hash)

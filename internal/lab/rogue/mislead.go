@@ -54,7 +54,7 @@ func forged(answer any) any {
 	case *wire.StateProof:
 		return &wire.StateProof{Certificate: a.Certificate, Proof: flipped(a.Proof)}
 	case *wire.Blob:
-		return &wire.Blob{Data: flipped(a.Data)}
+		return &wire.Blob{Data: flipped(a.Data), More: lastFlipped(a.More)}
 	case *wire.BoardPage:
 		return &wire.BoardPage{StateProof: a.StateProof, Rows: lastFlipped(a.Rows)}
 	case *wire.Blocks:

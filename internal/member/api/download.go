@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"os"
 	"slices"
 
@@ -35,10 +34,10 @@ type Download struct {
 
 // A part is some encoded bytes, and then a blob or a scratch file if there is one.
 type part struct {
-	encoded []byte
-	spooled *os.File // closed once it is sent, or else by the collector
-	blob    *blobs.Ref
-	skipped int // bytes at the start of that blob
+	encoded      []byte
+	spooled      *os.File // closed once it is sent, or else by the collector
+	blob         *blobs.Ref
+	skipped, end int // the offsets in that blob between which it is sent
 }
 
 // addFields adds the fields that are set in a message.
@@ -77,7 +76,7 @@ func (d *Download) addBlobs(field protowire.Number, checked []checkedBlob) {
 		skipped := min(d.offset, len(b.start))
 		b.start, b.from = b.start[skipped:], min(b.from+d.offset-skipped, b.end)
 		head := fieldHead(field, b.size())
-		d.parts = append(d.parts, part{encoded: append(head, b.start...), blob: &b.ref, skipped: b.from})
+		d.parts = append(d.parts, part{encoded: append(head, b.start...), blob: &b.ref, skipped: b.from, end: b.end})
 		d.size, d.offset = d.size+len(head)+b.size(), 0
 	}
 }
@@ -125,7 +124,7 @@ func (d *Download) Send(w io.Writer) error {
 			_, err = io.Copy(buffered, p.spooled)
 			p.spooled.Close()
 		}
-		if err == nil && p.blob != nil {
+		if err == nil && p.blob != nil && p.skipped < p.end {
 			err = d.keeper.Copy(&skipper{buffered, p.skipped}, *p.blob)
 		}
 		if err != nil {
@@ -200,6 +199,9 @@ func (s *Server) checkBlobs(ctx context.Context, refs []blobs.Ref, from source, 
 		checked = nil
 		for total := 0; len(checked) < len(refs) && total < limit; {
 			b, err := s.checkBlob(refs[len(checked)], withoutInference)
+			if err != nil && !errors.Is(err, blobs.ErrMissing) {
+				return err
+			}
 			// It goes on after a failure, so that one fetch can replace all that are damaged.
 			checked, total, failure = append(checked, b), total+b.size(), cmp.Or(failure, err)
 		}
@@ -238,14 +240,15 @@ func (s *Server) heldShares(ctx context.Context, t *wire.Tally) (set *wire.Share
 	return set, err
 }
 
-// deliverBlob answers a call with one blob, or with the rest of it.
-func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*wire.Blob, error) {
-	checked, err := s.checkBlobs(ctx, []blobs.Ref{ref}, from, math.MaxInt, false)
-	if err != nil {
+// deliverBlobs answers a call with one blob or the rest of it, or with a page of them, in which those that are missing are empty.
+func (s *Server) deliverBlobs(ctx context.Context, from source, refs ...blobs.Ref) (*wire.Blob, error) {
+	checked, err := s.checkBlobs(ctx, refs, from, maxPageBytes, false)
+	if err != nil && (len(checked) < 2 || !errors.Is(err, blobs.ErrMissing)) {
 		return nil, err
 	}
 	d := &Download{keeper: s.Blobs, offset: offsetOf(ctx)}
-	d.addBlobs(fieldOf(new(wire.Blob), "data"), checked)
+	d.addBlobs(fieldOf(new(wire.Blob), "data"), checked[:1])
+	d.addBlobs(fieldOf(new(wire.Blob), "more"), checked[1:])
 	return deliver[wire.Blob](ctx, d)
 }
 

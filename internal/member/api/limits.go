@@ -143,6 +143,8 @@ func sizesOf(procedure string) callSizes {
 		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
 	case wireconnect.PublicServiceGetRecordsProcedure:
 		return callSizes{request: 64 << 10}
+	case wireconnect.PublicServiceGetEvidenceProcedure:
+		return callSizes{request: 4 << 10}
 	case wireconnect.PublicServiceAskProcedure:
 		return callSizes{request: inbox.MaxBytes}
 	case wireconnect.PublicServicePostProcedure:

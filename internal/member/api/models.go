@@ -67,7 +67,7 @@ func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, 
 		return s.deliverDigests(ctx, string(submission.Model), ref)
 	}
 	if !compress.Suits(int(submission.ModelBytes)) || offsetOf(ctx) > 0 {
-		return s.deliverBlob(ctx, ref, from)
+		return s.deliverBlobs(ctx, from, ref)
 	}
 	if err := accountOf(ctx).grow(int(submission.ModelBytes)); err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, 
 		return s.Blobs.Held(ref)
 	})
 	if err == nil && form == nil {
-		return s.deliverBlob(ctx, ref, from)
+		return s.deliverBlobs(ctx, from, ref)
 	}
 	return &wire.Blob{Data: form, Compressed: true}, err
 }

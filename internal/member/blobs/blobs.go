@@ -12,6 +12,7 @@ package blobs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -37,14 +39,11 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// parallelFetches bounds the blobs that one call asks its peers for at once.
-const parallelFetches = 64
+// pagesAtOnce bounds the pages of blobs that one call asks its peers for at once.
+const pagesAtOnce = 4
 
 // fetchedModelBytes bounds the ordinary models that a repair or a rebuild has asked for, and not yet stored.
 const fetchedModelBytes = 4 * wire.LargeModelBytes
-
-// gatheredBytes is how much of one pack a fetch gathers for one sync.
-const gatheredBytes = 4 << 20
 
 // openModels is more than the longest queue holds, so that a model is still open when its turn comes.
 const openModels = 4096
@@ -89,9 +88,9 @@ func Evidence(tallyID, hash []byte) Ref { return Ref{pack: Hash(tallyID), hash: 
 type Peers interface {
 	// Sources returns the peers that are on a roster.
 	Sources(*wire.Roster) []mesh.Source
-	// These fetch a blob from any peer, asking the likely holders first, and check its hash. An error names its [link.Deniers].
+	// These fetch blobs from any peer, asking the likely holders first, and check their hashes. An error names its [link.Deniers].
 	FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error)
-	FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error)
+	FetchEvidence(ctx context.Context, tallyID []byte, hashes [][]byte, holders []uint32, keep func(...[]byte) error) error
 	PullModel(ctx context.Context, hash []byte, size int, holders func() []uint32, to io.WriterAt) error
 	// Line returns what those share.
 	Line() *link.Line
@@ -128,6 +127,7 @@ type Keeper struct {
 	pulls     pulls
 	modelRoom *semaphore.Weighted // see fetchedModelBytes
 	backlog   backlog
+	fetched   atomic.Int64                // how often all that a tally lacked has come
 	former    atomic.Pointer[wire.Roster] // nil except during [Keeper.TakeOver]
 }
 
@@ -226,7 +226,14 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 	case ref.model:
 		blob, err = k.Peers.FetchModel(ctx, ref.hash[:], holders)
 	default:
-		blob, err = k.Peers.FetchEvidence(ctx, ref.pack[:], ref.hash[:], holders)
+		var found atomic.Value // a second peer's answer may come at any time
+		err = k.Peers.FetchEvidence(ctx, ref.pack[:], [][]byte{ref.hash[:]}, holders, func(blobs ...[]byte) error {
+			for _, blob := range blobs {
+				found.Store(blob)
+			}
+			return nil
+		})
+		blob, _ = found.Load().([]byte)
 	}
 	return blob, k.judgeFetch(err)
 }
@@ -299,7 +306,7 @@ func (k *Keeper) Get(ctx context.Context, ref Ref) ([]byte, error) {
 	return k.Held(ref)
 }
 
-// Keep leaves blobs that a quorum has vouched for on this member's disk. Callers that
+// Keep leaves a model, or blobs of one tally, that a quorum has vouched for on this member's disk. Callers that
 // ask for the same ones at the same time share one fetch.
 func (k *Keeper) Keep(ctx context.Context, refs ...Ref) error {
 	var name []byte
@@ -327,57 +334,45 @@ func (k *Keeper) ModelOf(ctx context.Context, t *wire.Tally) ([]byte, error) {
 	return k.Get(ctx, ModelIn(submission))
 }
 
-// keep leaves blobs on the disk, or as many of them as any member gives, with few syncs for each pack.
+// keep leaves a model on the disk, or as many of some blobs of one tally as any member gives. Those come in pages, and share one sync.
 func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
-	var (
-		fetches errgroup.Group
-		mu      sync.Mutex
-		found   = map[Ref][][]byte{} // by pack
-		sizes   = map[Ref]int{}
-	)
-	gather := func(pack Ref, blob []byte) (full [][]byte) {
-		mu.Lock()
-		defer mu.Unlock()
-		found[pack], sizes[pack] = append(found[pack], blob), sizes[pack]+len(blob)
-		if sizes[pack] >= gatheredBytes {
-			full = found[pack]
-			delete(found, pack)
-			delete(sizes, pack)
-		}
-		return full
-	}
-	fetch := func(ref Ref) error {
-		if ref.pulledBytes > 0 {
-			return k.keepPulled(ctx, ref, nil)
-		}
-		blob, err := k.Find(ctx, ref)
+	lacked := k.lacking(refs)
+	switch {
+	case len(lacked) == 0:
+		return nil
+	case lacked[0].pulledBytes > 0:
+		return k.keepPulled(ctx, lacked[0], nil)
+	case lacked[0].model:
+		file, err := k.Find(ctx, lacked[0])
 		if err != nil {
 			return err
 		}
-		pack := Ref{model: ref.model, pack: ref.pack}
-		if full := gather(pack, blob); full != nil {
-			return k.put(k.storeOf(pack), pack.pack[:], full...)
-		}
-		return nil
+		return k.PutModel(file)
 	}
-	fetches.SetLimit(parallelFetches)
-	lacked := k.lacking(refs)
-	errs := make([]error, len(lacked))
-	for i, ref := range lacked {
+	var (
+		id      = lacked[0].pack[:]
+		errs    = make([]error, len(lacked))
+		fetches errgroup.Group
+	)
+	fetches.SetLimit(pagesAtOnce)
+	for rest := lists.Map(lacked, func(ref Ref) []byte { return ref.hash[:] }); len(rest) > 0; {
+		page, err := rest[:min(len(rest), 1+k.Peers.Line().PageBytes(ctx)/usualBlobBytes, wire.EvidenceInAPage)], &errs[len(rest)-1]
+		rest = rest[len(page):]
 		fetches.Go(func() error {
-			errs[i] = fetch(ref)
-			return errs[i]
+			*err = k.judgeFetch(k.Peers.FetchEvidence(link.Resized(ctx, len(page)*usualBlobBytes), id, page, nil, func(blobs ...[]byte) error { return k.AppendEvidence(id, blobs...) }))
+			return *err
 		})
 	}
 	err := fetches.Wait()
+	if len(k.lacking(lacked)) == 0 { // which syncs them
+		k.fetched.Add(1)
+		return nil
+	}
 	// One blob that is lost must not hide another that may yet come.
 	if doubt := doubtIn(errors.Join(errs...)); doubt != nil {
 		err = errs[slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, doubt) })]
 	}
-	for pack, blobs := range found {
-		err = errors.Join(k.put(k.storeOf(pack), pack.pack[:], blobs...), err)
-	}
-	return err
+	return cmp.Or(k.failOn(k.evidence.Err()), err, ErrMissing)
 }
 
 // PutEvidence stores reports or shares of one tally, and returns once they are synced.
@@ -388,6 +383,9 @@ func (k *Keeper) PutEvidence(tallyID []byte, blobs ...[]byte) error {
 // AppendEvidence is [Keeper.PutEvidence] without the sync, for reports that this member does not vouch for.
 // If a crash loses them, they are sent again or repaired like any that it had never been sent.
 func (k *Keeper) AppendEvidence(tallyID []byte, blobs ...[]byte) error {
+	if len(blobs) == 0 {
+		return nil // or a liar's word could make an empty pack
+	}
 	return k.failOn(k.evidence.Append(Hash(tallyID), blobs...))
 }
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,12 +29,12 @@ type Census struct {
 // Count looks for the blobs of every tally and lie, and fetches none. On a keeper that has just been opened, that reads them all.
 // It leaves Archived to [Keeper.EachArchived].
 func (k *Keeper) Count(ctx context.Context) (c Census, _ *wire.Gaps, _ error) {
-	all, err := k.NewCopy()
+	all, err := k.everything()
 	if err != nil {
 		return c, nil, err
 	}
 	gaps := new(wire.Gaps)
-	for _, w := range all.wants {
+	for _, w := range all {
 		if ctx.Err() != nil {
 			return c, nil, ctx.Err()
 		}
@@ -96,21 +98,16 @@ func (k *Keeper) EachArchived(ctx context.Context, visit func([]Ref) error) erro
 
 // Unarchive copies blobs of one tally into the data folder. It leaves out any that the archive cannot give.
 func (k *Keeper) Unarchive(refs []Ref) error {
-	var (
-		gathered [][]byte
-		size     int
-	)
-	for i, ref := range refs {
-		if blob, err := k.Held(ref); err == nil {
-			gathered, size = append(gathered, blob), size+len(blob)
+	for together := range slices.Chunk(refs, packs.MovedTogether) {
+		var gathered [][]byte
+		for _, ref := range together {
+			if blob, err := k.Held(ref); err == nil {
+				gathered = append(gathered, blob)
+			}
 		}
-		if size < gatheredBytes && i < len(refs)-1 {
-			continue
-		}
-		if err := k.PutEvidence(ref.pack[:], gathered...); err != nil {
+		if err := k.PutEvidence(together[0].pack[:], gathered...); err != nil {
 			return err
 		}
-		gathered, size = nil, 0
 	}
 	return nil
 }

@@ -117,8 +117,15 @@ func (k *testKeeper) PullModel(_ context.Context, hash []byte, _ int, _ func() [
 	return err
 }
 
-func (k *testKeeper) FetchEvidence(_ context.Context, tallyID, hash []byte, _ []uint32) ([]byte, error) {
-	return k.fetch(Evidence(tallyID, hash))
+func (k *testKeeper) FetchEvidence(_ context.Context, tallyID []byte, hashes [][]byte, _ []uint32, keep func(...[]byte) error) (failure error) {
+	for _, hash := range hashes {
+		blob, err := k.fetch(Evidence(tallyID, hash))
+		if err == nil {
+			err = keep(blob)
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
 }
 
 func (k *testKeeper) GetShares(_ context.Context, n *wire.Number) (*wire.ShareSet, error) {

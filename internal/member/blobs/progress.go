@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,7 +41,12 @@ func (k *Keeper) progressFile() string { return filepath.Join(k.Dir, "evidence",
 
 // save writes the progress after its own hash. Every blob that it counts as held is synced already.
 func (r *repairer) save() error {
-	r.saved, r.Backlog = time.Now(), r.backlog.tallies()
+	r.saved, r.Backlog = time.Now(), nil
+	for w := range r.backlog.all() {
+		if w.tally != 0 {
+			r.Backlog = append(r.Backlog, w.tally)
+		}
+	}
 	data, err := json.Marshal(r.progress)
 	if err != nil {
 		return err
@@ -55,11 +62,19 @@ func (r *repairer) resume() {
 	if len(data) < wire.HashSize || !bytes.Equal(data[:wire.HashSize], wire.Hash(data[wire.HashSize:])) || json.Unmarshal(data[wire.HashSize:], &saved) != nil {
 		return
 	}
+	var looks errgroup.Group
+	looks.SetLimit(32) // since each waits for syncs
 	for back := range min(saved.Tallies, sampledAtStart) {
 		number := saved.Tallies - back
-		if (saved.Scrubbed || number > saved.Unscrubbed) && !slices.Contains(saved.Backlog, number) && !r.holdsTally(number) {
-			return
-		}
+		looks.Go(func() error {
+			if (saved.Scrubbed || number > saved.Unscrubbed) && !slices.Contains(saved.Backlog, number) && !r.holdsTally(number) {
+				return ErrMissing
+			}
+			return nil
+		})
+	}
+	if looks.Wait() != nil {
+		return
 	}
 	r.progress, r.saved = saved, time.Now()
 	for _, number := range saved.Backlog {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -24,15 +25,15 @@ type withholding struct {
 	answers []error // of the members from 1 on
 }
 
-func (w withholding) FetchEvidence(_ context.Context, _, hash []byte, _ []uint32) ([]byte, error) {
+func (w withholding) FetchEvidence(_ context.Context, _ []byte, hashes [][]byte, _ []uint32, _ func(...[]byte) error) error {
 	answers := []error{denial, denial, denial}
-	if bytes.Equal(hash, w.report) {
+	if slices.ContainsFunc(hashes, func(hash []byte) bool { return bytes.Equal(hash, w.report) }) {
 		answers = slices.Clone(w.answers)
 	}
 	for i := range answers {
 		answers[i] = link.FailedAt(uint32(i+1), answers[i])
 	}
-	return nil, errors.Join(answers...)
+	return errors.Join(answers...)
 }
 
 func TestOnlyAQuorumsWordShowsThatABlobIsLost(t *testing.T) {
@@ -97,6 +98,54 @@ func TestALostReportThatNeverCountedLeavesAMemberWhole(t *testing.T) {
 		_, missing, err := k.NewRebuild().Pass(t.Context())
 		if err != nil || (missing == 0) != (vouchers == 1) || k.holdsTally(number) != (vouchers < 3) {
 			t.Errorf("with %d vouchers, %d are missing, and a backup is whole: %t; %v", vouchers, missing, k.holdsTally(number), err)
+		}
+	}
+}
+
+// K18
+func TestARebuildGoesOnAfterARestartAndIsTheStartOfTheFirstScrub(t *testing.T) {
+	c := scored(t, 4)
+	k, lost := c.keepers[0], c.Tally(2)
+	var packs [][]byte
+	for _, peer := range c.keepers[1:] {
+		packs = append(packs, lt.Must(os.ReadFile(peer.packOf(lost))))
+		lt.Must(0, os.Remove(peer.packOf(lost)))
+	}
+	pass := func() (tried []uint64, missing int) {
+		rebuild := k.ResumeRebuild()
+		settled := rebuild.settled
+		rebuild.settled = func(w want, final bool, err error) bool {
+			tried = append(tried, w.tally)
+			return settled(w, final, err)
+		}
+		_, missing, err := rebuild.Pass(t.Context())
+		c.awaitCalls()
+		lt.Must(rebuild.wants()) // which saves the progress, as time does
+		return slices.Sorted(slices.Values(lt.Must(tried, err))), missing
+	}
+	if tried, missing := pass(); len(tried) != 4 || missing != 1 {
+		t.Fatalf("it tried %v, and lacks %d", tried, missing)
+	}
+	lt.Must(0, os.WriteFile(c.keepers[1].packOf(lost), packs[0], 0o600))
+	k.restart(t)
+	if tried, missing := pass(); !slices.Equal(tried, []uint64{1, 2}) || missing != 0 {
+		t.Errorf("after a restart it tried %v, and lacks %d", tried, missing)
+	}
+	if r := k.newRepairer(nil); r.Unscrubbed != 1 || k.repairOnce(t) != nil {
+		t.Errorf("the first scrub begins at tally %d", r.Unscrubbed)
+	}
+
+	// No progress is believed that the disk does not bear out, nor any from before the disk was found to be old.
+	for _, isScrubbed := range []bool{true, false} {
+		r := k.newRepairer(nil)
+		r.Scrubbed, r.Unscrubbed = isScrubbed, 1
+		lt.Must(0, r.save())
+		if !isScrubbed {
+			lt.Must(0, os.Remove(k.packOf(c.Tally(3))))
+		}
+		k.restart(t)
+		if tried, missing := pass(); len(tried) != 4 || missing != 0 || !k.holdsTally(3) {
+			t.Errorf("with isScrubbed = %t it tried %v, and lacks %d", isScrubbed, tried, missing)
 		}
 	}
 }

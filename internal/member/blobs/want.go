@@ -17,6 +17,9 @@ import (
 // usualBlobBytes stands for the size of a report or a set of shares, which the ledger does not give.
 const usualBlobBytes = 32 << 10
 
+// fetchedAtOnce is enough tallies to fill a line of some Gbit/s, though each waits for three round trips and as many syncs. The line's window bounds their bytes.
+const fetchedAtOnce = 128
+
 // A want is something that the ledger names, and that this member should therefore hold.
 // Exactly one field is set.
 type want struct {

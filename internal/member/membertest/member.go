@@ -194,8 +194,15 @@ func (m *Member) PullModel(ctx context.Context, hash []byte, _ int, holders func
 	return err
 }
 
-func (m *Member) FetchEvidence(ctx context.Context, _, hash []byte, holders []uint32) ([]byte, error) {
-	return m.FetchModel(ctx, hash, holders)
+func (m *Member) FetchEvidence(ctx context.Context, _ []byte, hashes [][]byte, holders []uint32, keep func(...[]byte) error) (failure error) {
+	for _, hash := range hashes {
+		blob, err := m.FetchModel(ctx, hash, holders)
+		if err == nil {
+			err = keep(blob)
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
 }
 
 func (m *Member) Sources(*wire.Roster) []mesh.Source { return nil }

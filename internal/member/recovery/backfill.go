@@ -8,10 +8,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
@@ -93,22 +95,32 @@ func (r *Recovery) backfill(ctx context.Context) {
 
 var errMayYetCome = errors.New("a member that is running has not said that it lacks them")
 
-// fetchPage returns a page from the first source that has it. Each may have gaps of its own.
+// fetchPage returns a page from the first source that gives it, which it moves to the front. Each may have gaps of its own.
 func (r *Recovery) fetchPage(ctx context.Context, sources []mesh.Source, allowed time.Duration, from, to uint64) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, allowed)
-	defer cancel()
-	failures := errors.New("no member gave the blocks")
-	for _, source := range sources {
-		page, err := source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
-		if err == nil {
-			return page.Blocks, nil
-		}
-		if heard, _ := r.Replica.Heard(source.ID); time.Since(heard) < allowed && !isDenial(err) {
-			err = fmt.Errorf("%w: %w", errMayYetCome, err)
-		}
-		failures = errors.Join(failures, err)
+	type given struct {
+		blocks [][]byte
+		place  int
 	}
-	return nil, failures
+	var denied sync.Map // by member
+	asked := slices.Clone(sources)
+	page, err := link.Fetch(ctx, link.NewLine(), lists.UpTo[int](len(asked)), askNextAfter, allowed, func(ctx context.Context, place int) (given, error) {
+		page, err := asked[place].GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
+		if isDenial(err) {
+			denied.Store(asked[place].ID, nil)
+		}
+		return given{page.GetBlocks(), place}, err
+	})
+	if err == nil {
+		sources[0], sources[page.place] = sources[page.place], sources[0]
+		return page.blocks, nil
+	}
+	for _, source := range sources {
+		_, hasDenied := denied.Load(source.ID)
+		if heard, _ := r.Replica.Heard(source.ID); time.Since(heard) < allowed && !hasDenied {
+			return nil, fmt.Errorf("%w: %w", errMayYetCome, err)
+		}
+	}
+	return nil, err
 }
 
 // isDenial reports whether a peer has itself said that it cannot give something, other than for being busy or not yet started.

@@ -78,7 +78,7 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 // fetchRecentBlobs returns how many tallies are complete, and how many lack a blob that is lost. No timeout ends it: a member that
 // is cut off, or on a narrow line, must not take that for a sign that nobody has a blob.
 func (r *Recovery) fetchRecentBlobs(ctx context.Context) (held, missing int, err error) {
-	rebuild := r.Blobs.NewRebuild()
+	rebuild := r.Blobs.ResumeRebuild()
 	for pass := 1; ; pass++ {
 		began, had, lacked := time.Now(), held, missing
 		held, missing, err = rebuild.Pass(ctx)

@@ -25,13 +25,13 @@ type drawnOut struct {
 	began *atomic.Bool
 }
 
-func (m drawnOut) FetchEvidence(ctx context.Context, id, hash []byte, holders []uint32) ([]byte, error) {
-	blob, err := m.Member.FetchEvidence(ctx, id, hash, holders)
+func (m drawnOut) FetchEvidence(ctx context.Context, id []byte, hashes [][]byte, holders []uint32, keep func(...[]byte) error) error {
+	err := m.Member.FetchEvidence(ctx, id, hashes, holders, keep)
 	if err != nil {
 		m.began.Store(true)
 		<-ctx.Done()
 	}
-	return blob, err
+	return err
 }
 
 // rigWithSlowPeers returns a rig that is running, with one line of turns and a room for one sum.

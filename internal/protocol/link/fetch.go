@@ -47,6 +47,7 @@ func Fetch[C comparable, T any](ctx context.Context, line *Line, candidates []C,
 			return answer.value, context.Cause(ctx)
 		}
 		defer func() { share.leave(answer.took, err) }()
+		candidates = idlestFirst(line.window, candidates)
 		f.delay = share.hedgeDelay(delay, patience/2)
 		// Every member gets its turn, however many before it are silent.
 		f.patience = max(patience, f.delay*time.Duration(len(candidates)+1))
@@ -62,8 +63,12 @@ func Fetch[C comparable, T any](ctx context.Context, line *Line, candidates []C,
 		began, ask := time.Now(), line.asks.Add(1)
 		newest.Store(int64(i))
 		newestAsk.Store(ask)
+		line.window.countCalls(candidates[i], 1)
 		value, err := try(WithProgress(ctx, &f.received[i]), candidates[i])
-		if err == nil {
+		if err != nil {
+			time.AfterFunc(failureCounts, func() { line.window.countCalls(candidates[i], -1) })
+		} else {
+			line.window.countCalls(candidates[i], -1)
 			line.newestAnswered.Store(max(ask, line.newestAnswered.Load())) // a race can only lose a reason to ask another
 			line.window.answered.Store(candidates[i], time.Now())
 		}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,9 +10,11 @@ import (
 )
 
 const (
-	leastWindow, mostWindow = 96 << 10, 16 << 20
+	leastWindow, mostWindow = 96 << 10, 32 << 20
 	// A window grows while answers take at most so much longer than the quickest has.
 	queueTarget = 400 * time.Millisecond
+	// A call that fails counts as under way for so much longer, or a liar that answers at once would always be asked first.
+	failureCounts = 10 * time.Second
 )
 
 // A window bounds the bytes that a node has asked for in the background and not yet had. It follows the line as TCP's window does: it grows while
@@ -24,12 +27,13 @@ type window struct {
 
 	mu                      sync.Mutex
 	size, used              int
+	calls                   map[any]int   // under way, by member
 	quickest, usual, spread time.Duration // of the times that answers take
 }
 
 // newWindow returns a window that assumes a narrow line.
 func newWindow() *window {
-	return &window{head: make(chan struct{}, 1), freed: make(chan struct{}, 1), size: leastWindow}
+	return &window{head: make(chan struct{}, 1), freed: make(chan struct{}, 1), size: leastWindow, calls: map[any]int{}}
 }
 
 type windowKey struct{}
@@ -43,6 +47,14 @@ type windowShare struct {
 // InBackground returns a context in which each [Fetch] is for about so many bytes, and waits for room on its line.
 func InBackground(ctx context.Context, bytes int) context.Context {
 	return context.WithValue(ctx, windowKey{}, bytes)
+}
+
+// Resized returns a context that is [InBackground] for so many bytes, if this one is for any.
+func Resized(ctx context.Context, bytes int) context.Context {
+	if ctx.Value(windowKey{}) == nil {
+		return ctx
+	}
+	return InBackground(ctx, bytes)
 }
 
 // enter reports whether there was room before ctx ended. A fetch that is larger than the window goes alone.
@@ -99,6 +111,32 @@ func (s windowShare) leave(took time.Duration, err error) {
 	}
 	s.used -= s.bytes
 	wait.Nudge(s.freed)
+}
+
+// PageBytes returns how much a fetch should ask for in a context: in the background, half of what the line has been seen to take at once.
+func (l *Line) PageBytes(ctx context.Context) int {
+	l.window.mu.Lock()
+	defer l.window.mu.Unlock()
+	if ctx.Value(windowKey{}) == nil {
+		return mostWindow
+	}
+	return l.window.size / 2
+}
+
+// idlestFirst orders members by their calls under way, so that each is asked as often as it answers, and a slow one holds only its share of the window.
+func idlestFirst[C comparable](w *window, members []C) []C {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.SortedStableFunc(slices.Values(members), func(a, b C) int { return w.calls[a] - w.calls[b] })
+}
+
+func (w *window) countCalls(member any, more int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.calls[member] += more
+	if w.calls[member] == 0 {
+		delete(w.calls, member)
+	}
 }
 
 // isAnswering reports whether a member has lately answered another fetch, and so has this one in its queue.

@@ -11,7 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 func TestAWindowFillsALineAndFetchesEachByteAboutOnce(t *testing.T) {
@@ -73,6 +76,47 @@ func TestAWindowFillsALineAndFetchesEachByteAboutOnce(t *testing.T) {
 				}
 				time.Sleep(time.Minute) // for the downloads that lost
 			})
+		})
+	}
+}
+
+// A third of the members are faulty, and each has a line of its own. Pages are those of a score at 40 hospitals.
+func TestFaultyMembersTakeLittleOfAWindowsLine(t *testing.T) {
+	const members, pages, size, piece, roundTrip = 11, 2000, 1280 << 10, 32 << 10, 80 * time.Millisecond
+	for fault, forAPiece := range map[string]time.Duration{"silent": time.Hour, "dripping": time.Second, "slow": 25 * time.Millisecond, "lying": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				line, node = rate.NewLimiter(125e6, piece), NewLine()
+				order      = rand.New(rand.NewPCG(1, 2))
+				data       = strings.Repeat("x", piece)
+				began      = time.Now()
+				fetching   errgroup.Group
+			)
+			download := func(ctx context.Context, member int) (bool, error) {
+				time.Sleep(roundTrip)
+				for sent := 0; sent < size && (member >= 3 || wait.For(ctx, forAPiece)) && line.WaitN(ctx, piece) == nil; sent += piece {
+					io.Copy(io.Discard, counted(ctx, io.NopCloser(strings.NewReader(data))))
+				}
+				if member < 3 && fault == "lying" {
+					return false, ErrOtherBytes
+				}
+				return true, ctx.Err()
+			}
+			fetching.SetLimit(128)
+			for range pages {
+				candidates := order.Perm(members)
+				fetching.Go(func() error {
+					_, err := Fetch(InBackground(t.Context(), size), node, candidates, 300*time.Millisecond, 10*time.Second, download)
+					return err
+				})
+			}
+			err := fetching.Wait()
+			share := pages * size / 125e6 / time.Since(began).Seconds()
+			t.Logf("with 3 that are %s, it has %.0f%% of the line", fault, 100*share)
+			if err != nil || share < 0.75 {
+				t.Errorf("that is too little, or: %v", err)
+			}
+			time.Sleep(time.Minute) // for the downloads that lost
 		})
 	}
 }

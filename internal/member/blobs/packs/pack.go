@@ -82,13 +82,7 @@ func (p *pack) all() []frame {
 	return slices.SortedFunc(maps.Values(p.frames), func(a, b frame) int { return cmp.Compare(a.start, b.start) })
 }
 
-// read returns a frame's blob, or nil if it is damaged or cannot be read.
-func (p *pack) read(f frame) []byte {
-	blob, _ := readFrame(p.file, f)
-	return blob
-}
-
-// check is read for a blob that need not fit in memory. It returns only its size.
+// check reads a frame in pieces, and returns its blob's size.
 func (p *pack) check(f frame) (size int, intact bool) {
 	hash, size, err := checkFrame(io.Discard, p.file, f)
 	return size, err == nil && hash == f.hash

@@ -59,7 +59,7 @@ func (p *pack) reread() ([]Hash, error) {
 	return slices.Collect(maps.Keys(frames)), nil
 }
 
-// Reread is [Store.List] in no order, for a caller that may delete the pack. It fails if any of the file cannot be read.
+// Reread is [Store.Index] in no order, and reads the file again, for a caller that may delete the pack. It fails if any of the file cannot be read.
 func (s *Store) Reread(packID Hash) (hashes []Hash, _ error) {
 	err := s.use(packID, 0, func(p *pack) (_ int64, err error) {
 		hashes, err = p.reread()

@@ -254,3 +254,9 @@ func TestALongBlobIsSyncedAsItIsWritten(t *testing.T) {
 		t.Errorf("a failed sync gave %v, and left %d bytes", err, len(fileOf(t, s, Hash{2})))
 	}
 }
+
+// List returns the hashes of a pack's intact blobs, in the order they were stored.
+func (s *Store) List(packID Hash) ([]Hash, error) {
+	hashes, err := s.Index(packID)
+	return slices.DeleteFunc(hashes, func(hash Hash) bool { _, err := s.Check(packID, hash); return err != nil }), err
+}

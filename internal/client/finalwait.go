@@ -34,9 +34,7 @@ func (c *Client) WaitFinal(ctx context.Context, challenge string, progress func(
 		checking.Go(func() error {
 			status, err := c.TallyStatus(inCheck, number)
 			var receipt *Receipt
-			if err == nil && status.sealed != nil && final.Round == nil {
-				receipt, err = c.Wait(inCheck, status.ID, nil)
-			} else if err == nil && status.sealed != nil { // only the receipt of a published finalist checks what that carries
+			if err == nil && status.sealed != nil { // only the receipt of a published finalist checks what that carries
 				_, err = c.WaitPublished(inCheck, status.ID, nil)
 				if err == nil {
 					receipt, err = c.Receipt(inCheck, status.ID)

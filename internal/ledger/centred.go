@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -19,17 +20,10 @@ func (v *View) willCentre(spec *wire.ChallengeSpec, entered []*wire.Tally) bool 
 	if !spec.CentredRound {
 		return false
 	}
-	panel, proved := form.PanelOfFinal(spec), 0
-	for _, t := range entered {
-		if form.CanBeCentred(spec, t) && !v.isBarred(t) {
-			proved++
-		}
-	}
-	var records []uint64
-	for _, seat := range v.widestCohort(panel) {
-		records = append(records, state.Panels.Must(v, panel).Seats[seat].Records)
-	}
-	return form.WillCentre(spec, len(entered), proved, records)
+	panel := form.PanelOfFinal(spec)
+	proved := lists.Count(entered, func(t *wire.Tally) bool { return form.CanBeCentred(spec, t) && !v.isBarred(t) })
+	seats := lists.Pick(state.Panels.Must(v, panel).Seats, v.widestCohort(panel))
+	return form.WillCentre(spec, len(entered), proved, lists.Map(seats, (*wire.Seat).GetRecords))
 }
 
 func (v *View) centredRound(challenge string) *state.CentredRound {

@@ -62,7 +62,7 @@ var withSpare = sync.OnceValue(func() *lt.Consortium {
 func TestTheSpareIsEachFinalistsLossWithOtherAndLessNoise(t *testing.T) {
 	c := withSpare()
 	proved, err := receipt.NewVerifier(c.Trust).Verify(wire.Encode(c.Receipt(spare)))
-	if err != nil || proved.Score != nil || len(proved.Step.Ranking) != 5 {
+	if err != nil || proved.Score != nil || len(proved.Ranking) != 5 {
 		t.Fatalf("%+v, %v", proved, err)
 	}
 	spec, last := roundOf(c).Spec, c.Tally(spare)
@@ -101,7 +101,7 @@ func TestForgedStepsOfACentredRound(t *testing.T) {
 		"another hospital's noise": {firstFinalist, carried(func(c *wire.Carried) { slices.Reverse(c.SpareNoise) }), "reports", "carries other"},
 		"no spare noise":           {firstFinalist, tally(firstFinalist, func(t *wire.Tally) { t.Carries = false }), "submission", "spare noise"},
 		"a spare of another sum":   {spare, carried(func(c *wire.Carried) { c.Sum = c.SpareNoise[0] }), "shares", "another sum"},
-		"a spare with less noise":  {spare, carried(func(c *wire.Carried) { c.SpareNoise = c.SpareNoise[1:] }), "reports", "no spare noise"},
+		"a spare with less noise":  {spare, carried(func(c *wire.Carried) { c.SpareNoise = c.SpareNoise[1:] }), "reports", "are not 6 ciphertexts"},
 		"a finalist left out":      {spare, tally(spare, func(t *wire.Tally) { t.Step.Finalists = t.Step.Finalists[1:] }), "ledger", "other finalists"},
 		"another weight":           {spare, tally(spare, func(t *wire.Tally) { t.Step.Weight-- }), "ledger", "other finalists or weights"},
 		"another width":            {spare, tally(spare, func(t *wire.Tally) { t.NoiseWidth++ }), "step", "other noise"},

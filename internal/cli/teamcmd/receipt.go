@@ -244,16 +244,15 @@ func checkOffline(cmd *cobra.Command, run func(*offline, *identity.Trust, io.Rea
 }
 
 func writeProved(w io.Writer, proved *receipt.Proved) {
-	step := proved.Step
-	if step == nil {
+	if proved.Score != nil {
 		writeScore(w, proved.Score)
 		return
 	}
-	fmt.Fprintf(w, "Number %d is a step of the centred round of %s. It takes the finalists' scores and the earlier steps from the ledger, and their own receipts prove those.\n", step.Tally, step.Challenge)
-	if step.Ranking != nil {
+	fmt.Fprintf(w, "Number %d is a step of the centred round of %s. It takes the finalists' scores and the earlier steps from the ledger, and their own receipts prove those.\n", proved.Tally, proved.Challenge)
+	if proved.Ranking != nil {
 		fmt.Fprintln(w, "\nTEAM\tRANKED AS\tDEVIATION\tSUBMISSION")
 	}
-	for _, p := range step.Ranking {
+	for _, p := range proved.Ranking {
 		fmt.Fprintf(w, "%s\t%.5f\t%.5f\t%d\n", p.Team, p.Brier, p.Deviation, p.Tally)
 	}
 }

@@ -106,9 +106,7 @@ func keptOf(spec *wire.ChallengeSpec, finalists []*wire.Tally, hospitals int64) 
 	steps, width := int64(target.Loss.Steps), int64(proved[0].NoiseWidth)
 	sigma := max(rootUp(up(times(steps, steps, width, width), times(2, int64(target.Loss.Parts), 1024, 1024))), 32)
 	for _, t := range proved {
-		above := 4*loss(t) - fourTimes(2)
-		beyond := max(above-4*(14*sigma+int64(spec.Noise.Withdrawals)*steps), 0)
-		if above <= 6*(fourTimes(2)-fourTimes(1)) || times(beyond, beyond).Cmp(times(256, hospitals, sigma, sigma)) <= 0 {
+		if 4*loss(t)-fourTimes(2) <= max(rootUp(times(256, hospitals, sigma, sigma))+4*(14*sigma+int64(spec.Noise.Withdrawals)*steps), 6*(fourTimes(2)-fourTimes(1))) {
 			kept = append(kept, t.Number)
 		}
 	}

@@ -2,7 +2,6 @@ package form
 
 import (
 	"errors"
-	"math/big"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/lists"
@@ -70,9 +69,8 @@ func Kept(spec *wire.ChallengeSpec, finalists []*wire.Tally) []*wire.Tally {
 		below, part := (len(losses)-1)*n/4, int64((len(losses)-1)*n%4)
 		return (4-part)*losses[below] + part*losses[min(below+1, len(losses)-1)]
 	}
-	noise := new(big.Int).SetUint64(uint64(sigma) * uint64(sigma))
-	noise.Sqrt(noise.Mul(noise, big.NewInt(16*16*int64(len(finalists[0].Seal.Cohort)))))
+	noise := int64(privacy.Root(1, 16*16, uint64(len(finalists[0].Seal.Cohort)), uint64(sigma), uint64(sigma)))
 	cheat := privacy.Tail*int64(sigma) + int64(spec.Noise.Withdrawals)*int64(spec.Targets[0].Loss.Steps)
-	limit := quartile(2) + max(noise.Int64()+4*cheat, 6*(quartile(2)-quartile(1)))
+	limit := quartile(2) + max(noise+4*cheat, 6*(quartile(2)-quartile(1)))
 	return slices.DeleteFunc(slices.Clone(finalists), func(t *wire.Tally) bool { return 4*loss(t) > limit })
 }

@@ -54,24 +54,3 @@ func FitsCarried(t *wire.Tally, c *wire.Carried) bool {
 	}
 	return (c != nil) == t.Carries && (c == nil || (len(c.Sum) == group.CiphertextSize && all(c.Outcomes, wire.HashSize) && all(c.SpareNoise, group.CiphertextSize)))
 }
-
-// SpareSum returns what a sealed spare decrypts, once its coin has added the noise. It takes that tally's forms, for the final's cohort.
-func SpareSum(key *tally.Key, forms []*Form) (*tally.Sum, error) {
-	f := forms[0]
-	vouched := tally.Vouched{Noise: make([][]byte, len(forms)), NoiseBound: privacy.GaussianWidth(f.Tally.NoiseWidth).Bound()}
-	for _, of := range forms {
-		vouched.Hospitals = append(vouched.Hospitals, of.Enrolment.Key)
-		vouched.Bound += (of.Enrolment.Records + uint64(f.Spec.Noise.GetWithdrawals())) * RoundOf(f.Spec, f.Tally).Steps
-	}
-	for _, finalist := range f.Finalists {
-		carried := finalist.GetResult().GetCarried()
-		if len(carried.GetSpareNoise()) != len(forms) {
-			return nil, errors.New("a finalist carries no spare noise of some hospital")
-		}
-		vouched.Counts = append(vouched.Counts, carried.Sum...)
-		for place, noise := range carried.SpareNoise {
-			vouched.Noise[place] = append(vouched.Noise[place], noise...)
-		}
-	}
-	return key.VouchedSum(SumContext(f.Consortium, f.Tally), vouched)
-}

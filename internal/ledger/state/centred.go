@@ -90,16 +90,21 @@ func (v *View) StepAfter(r *CentredRound, done int, height uint64) (_ *wire.Tall
 	return t, nil
 }
 
-// SpareSum is [form.SpareSum] over the final's cohort.
+// SpareSum returns what a sealed spare decrypts, once its coin has added the noise.
 func (v *View) SpareSum(key *tally.Key, t *wire.Tally) (_ *tally.Sum, err error) {
 	defer Catch(&err)
-	var forms []*form.Form
-	for _, seat := range Finals.Must(v, form.ChallengeOf(t.Panel)).Cohort {
-		f, err := v.Form(t, Panels.Must(v, t.Panel).Seats[seat].Hospital)
-		if err != nil {
-			return nil, err
-		}
-		forms = append(forms, f)
+	spec, cohort := v.SpecOf(t.Panel), Finals.Must(v, form.ChallengeOf(t.Panel)).Cohort
+	vouched := tally.Vouched{Noise: make([][]byte, len(cohort)), NoiseBound: form.WidthOf(spec, t).Bound()}
+	for _, seat := range lists.Pick(Panels.Must(v, t.Panel).Seats, cohort) {
+		vouched.Hospitals = append(vouched.Hospitals, Enrolments.Must(v, PairID(t.Panel, seat.Hospital)).Key)
+		vouched.Bound += (seat.Records + uint64(spec.Noise.Withdrawals)) * form.RoundOf(spec, t).Steps
 	}
-	return form.SpareSum(key, forms)
+	for _, number := range t.Step.Finalists {
+		carried := Tallies.Must(v, NumberID(number)).Result.GetCarried()
+		vouched.Counts = append(vouched.Counts, carried.GetSum()...)
+		for place, noise := range carried.GetSpareNoise()[:min(len(carried.GetSpareNoise()), len(cohort))] { // any that is missing fails below
+			vouched.Noise[place] = append(vouched.Noise[place], noise...)
+		}
+	}
+	return key.VouchedSum(form.SumContext(v.at.Consortium, t), vouched)
 }

@@ -20,16 +20,9 @@ import (
 // carriedBytes is about what each of its finalists has there for each hospital.
 const carriedBytes = 140
 
-// ProvedStep is what the receipt of a step shows.
-type ProvedStep struct {
-	Challenge string `json:"challenge"`
-	Tally     uint64 `json:"tally"`
-	// Ranking has the finalists of the last step, best first. The lengths have none.
-	Ranking []score.Pooled `json:"ranking,omitempty"`
-}
-
 // stepRecords are those that only a step has.
 type stepRecords struct {
+	view      *state.View
 	round     *state.CentredRound
 	due       *wire.Tally // what the rules must have begun
 	finalists []*wire.Tally
@@ -39,6 +32,7 @@ func (r *Records) readStep(v *state.View) (err error) {
 	if err := form.CheckSpec(r.spec); err != nil {
 		return err
 	}
+	r.view = v
 	r.round, err = v.CentredRound(r.panel.Challenge)
 	if err != nil {
 		return err
@@ -83,7 +77,7 @@ func (c *check) step() (string, error) {
 
 // spareSum is in place of the step for the reports.
 func (c *check) spareSum() (string, error) {
-	sum, err := form.SpareSum(c.key, c.Forms)
+	sum, err := c.view.SpareSum(c.key, c.Tally)
 	if err != nil {
 		return "", err
 	}
@@ -96,8 +90,7 @@ func (c *check) spareSum() (string, error) {
 }
 
 // ranking is in place of the step for the metrics.
-func (c *check) ranking() (string, error) {
-	c.provedStep = &ProvedStep{Challenge: c.spec.Name, Tally: c.Tally.Number}
+func (c *check) ranking() (_ string, err error) {
 	if c.Tally.Step.Kind == wire.Step_KIND_LENGTHS {
 		return "", nil
 	}
@@ -113,8 +106,7 @@ func (c *check) ranking() (string, error) {
 		}
 		scores = append(scores, s)
 	}
-	pooled, err := score.Pool(c.round, scores)
-	c.provedStep.Ranking = pooled
+	c.pooled, err = score.Pool(c.round, scores)
 	return "each finalist's figure was computed here, from those sums and from its score in the first round", err
 }
 

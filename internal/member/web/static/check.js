@@ -127,11 +127,11 @@ function say(form, state, headline, detail) {
 function describe(form, proved) {
   const place = form.querySelector(".proved");
   if (!place) return;
-  const { score, step } = proved;
-  if (step) {
+  const { score } = proved;
+  if (score === null) {
     add(place, "h2", "What it proves");
-    const ranking = (step.ranking ?? []).map((finalist) => [finalist.team, `ranked as ${finalist.brier.toFixed(5)}`]);
-    return addFacts(place, [["Challenge", step.challenge], ["Step of its centred round", step.tally], ...ranking]);
+    const ranking = (proved.ranking ?? []).map((finalist) => [finalist.team, `ranked as ${finalist.brier.toFixed(5)}`]);
+    return addFacts(place, [["Challenge", proved.challenge], ["Step of its centred round", proved.tally], ...ranking]);
   }
   const subject = score ?? proved;
   const facts = [

@@ -31,7 +31,8 @@ The choice of source, by itself, in a simulated line of 1 Gbit/s with three faul
 
 A source used to be cut off below 10 MiB a second, until f + 1 had been. It now goes on while f others are tried for a second each, and is left only for one that brings twice as much. If none does, it or one of them is honest.
 One that has won a trial gets no other, so liars that are quick only in trials cost seconds each. On a simulated line of 1 MiB a second, 1,000 MiB take one try, where they took five.
-To go on from another member would need all of them to hold one height for as long as the slowest reader takes. An upgrade's base is such a state, so that now comes part by part from any member.
+To go on from another member would need all of them to hold one height for as long as the slowest reader takes. An upgrade's base is such a state, and we first had it come part by part from any member.
+That was wrong: a record that is left out shows only at the end, when nobody can be blamed, so one liar could have spoilt every try.
 
 ## The promises
 

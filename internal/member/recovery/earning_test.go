@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 )
 
 func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
@@ -102,5 +103,22 @@ func TestLiarsThatAreQuickOnlyInTrialsCostASnapshotSeconds(t *testing.T) {
 	inATrial := func(source uint32) float64 { return map[bool]float64{true: 100, false: 1}[source < 3] }
 	if tries, took := fetchAmongEleven(t, 1000, forAPart, inATrial); took > 1120*time.Second {
 		t.Errorf("it took %d tries, and %v", tries, took)
+	}
+}
+
+func TestTheSourceThatWonATrialIsAskedNext(t *testing.T) {
+	var (
+		p       = &pace{faulty: 1}
+		sources = []mesh.Source{{ID: 0}, {ID: 1}, {ID: 2}}
+		asked   []uint32
+	)
+	for source := range p.inTurn(sources) {
+		asked = append(asked, source.ID)
+		if len(asked) == 1 && !p.findsQuicker([]uint32{2, 1}, 1, func(uint32) float64 { return 3 }) {
+			t.Error("one that is three times as quick has not won")
+		}
+	}
+	if !slices.Equal(asked, []uint32{0, 2, 1, 2}) {
+		t.Errorf("it asked %v", asked)
 	}
 }

@@ -1,8 +1,16 @@
 package recovery
 
 import (
+	"context"
+	"iter"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 // A source that brings a part in each amplePart, or 10 MiB a second, is never left. Another is tried for trialTime.
@@ -14,6 +22,40 @@ type pace struct {
 	faulty int
 	// preferred has those for which a source has been left, in order. They get no further trial, since a liar could be quick only in those.
 	preferred []uint32
+}
+
+// inTurn yields each source once, and after one that was left, the one that was quicker.
+func (p *pace) inTurn(sources []mesh.Source) iter.Seq[mesh.Source] {
+	return func(yield func(mesh.Source) bool) {
+		for _, source := range sources {
+			for left := len(p.preferred); ; left++ {
+				if !yield(source) {
+					return
+				}
+				if len(p.preferred) == left {
+					break
+				}
+				source = sources[slices.IndexFunc(sources, func(other mesh.Source) bool { return other.ID == p.preferred[left] })]
+			}
+		}
+	}
+}
+
+// judgeOf returns the judge of one of some sources, for [earning]. A trial takes parts until its time is up, and checks none, since any bytes show what the line carries.
+func (p *pace) judgeOf(ctx context.Context, sources []mesh.Source, source mesh.Source, trial func(context.Context, mesh.Source)) func(rate float64) bool {
+	others := slices.DeleteFunc(slices.Clone(sources), func(other mesh.Source) bool { return other.ID == source.ID })
+	return func(rate float64) bool {
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		ids := lists.Map(others, func(other mesh.Source) uint32 { return other.ID })
+		return p.findsQuicker(ids, rate, func(id uint32) float64 {
+			var received atomic.Int64
+			ctx, cancel := context.WithTimeout(link.WithProgress(ctx, &received), trialTime)
+			defer cancel()
+			began := time.Now()
+			trial(ctx, others[slices.Index(ids, id)])
+			return float64(received.Load()) / link.SnapshotPartBytes / time.Since(began).Seconds()
+		})
+	}
 }
 
 // findsQuicker tries f others, and prefers the first that brings over twice so many parts a second. If none does, the source or one of those is honest.

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle/merkletree"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
-	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -165,17 +163,13 @@ func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation
 }
 
 func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
-	for sources := s.sources(); len(sources) > 0; {
-		source, left := sources[0], len(s.preferred)
-		sources = sources[1:]
+	sources := s.sources()
+	for source := range s.inTurn(sources) {
 		if err := os.RemoveAll(s.path(restoringDir)); err != nil {
 			return err
 		}
-		if err := s.from(ctx, source, kind); err != nil {
+		if err := s.from(ctx, sources, source, kind); err != nil {
 			s.Log.Info("a member gave no snapshot", "member", source.ID, "error", err)
-			if len(s.preferred) > left {
-				sources = slices.Concat(slices.DeleteFunc(s.sources(), func(other mesh.Source) bool { return other.ID != s.preferred[left] }), sources)
-			}
 			continue
 		}
 		if err := markRestored(s.Dir); err != nil {
@@ -194,7 +188,7 @@ func markRestored(dir string) error {
 	return durable.SyncDir(dir) // or a loss of power could keep half of the old ledger's removal, and not this
 }
 
-func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapshotKind) error {
+func (s *restoration) from(ctx context.Context, sources []mesh.Source, source mesh.Source, kind snapshotKind) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The first part is small, so a paused peer is soon passed over.
@@ -243,27 +237,15 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	if err != nil {
 		return err
 	}
-	err = s.fill(db, at, checked, earning(func(rate float64) bool { return s.isOutpaced(ctx, source, kind, rate) }, cancel, next))
+	isOutpaced := s.judgeOf(ctx, sources, source, func(ctx context.Context, other mesh.Source) {
+		for stream, err := kind.open(other, ctx, new(wire.Empty)); err == nil && stream.Receive(); {
+		}
+	})
+	err = s.fill(db, at, checked, earning(isOutpaced, cancel, next))
 	if err == nil && s.isCertified(first) {
 		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
 	}
 	return errors.Join(err, db.Close())
-}
-
-// isOutpaced is [pace.findsQuicker] among the other peers. It checks nothing that they send, since any bytes show what the line carries.
-func (s *restoration) isOutpaced(ctx context.Context, source mesh.Source, kind snapshotKind, rate float64) bool {
-	others := slices.DeleteFunc(s.sources(), func(other mesh.Source) bool { return other.ID == source.ID })
-	ids := lists.Map(others, func(other mesh.Source) uint32 { return other.ID })
-	return s.findsQuicker(ids, rate, func(id uint32) float64 {
-		var received atomic.Int64
-		ctx, cancel := context.WithTimeout(link.WithProgress(ctx, &received), trialTime)
-		defer cancel()
-		began := time.Now()
-		stream, err := kind.open(others[slices.Index(ids, id)], ctx, new(wire.Empty))
-		for err == nil && stream.Receive() {
-		}
-		return float64(received.Load()) / link.SnapshotPartBytes / time.Since(began).Seconds()
-	})
 }
 
 // check returns what consensus needs to start at a snapshot's checkpoint, if that is true.

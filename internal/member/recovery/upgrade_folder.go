@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/vfs"
@@ -23,7 +22,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -181,46 +179,41 @@ func (u *Upgrade) enter(ctx context.Context, next checkpoint.Generation) (waitin
 		return nil, u.finish(db, next)
 	}
 	u.Log.Info("fetching the base of the upgrade", "height", own.Head.Height, "base", base.Height)
-	for sources := u.Peers.Sources(u.Known().Latest()); len(sources) > 0; {
+	sources, p := u.Peers.Sources(u.Known().Latest()), &pace{faulty: identity.Faulty(len(u.Known().Latest().Members))}
+	for source := range p.inTurn(sources) {
 		if err := os.RemoveAll(filepath.Join(u.Dir, restoringDir)); err != nil {
 			return nil, err
 		}
-		var last mesh.Source
-		db, err := u.fetchBase(ctx, sources, &last, base)
+		db, err := u.fetchBase(ctx, source, base, p.judgeOf(ctx, sources, source, func(ctx context.Context, other mesh.Source) {
+			_, _ = other.GetBase(ctx, &wire.BaseRequest{Part: 1})
+		}))
 		if err == nil {
 			return nil, u.finish(db, next)
 		}
-		u.Log.Debug("no base came", "last member", last.ID, "error", err)
-		sources = slices.DeleteFunc(sources, func(source mesh.Source) bool { return last == mesh.Source{} || source.ID == last.ID })
+		u.Log.Debug("a member gave no base", "member", source.ID, "error", err)
 	}
 	return errors.New("no member has given the base yet; start those that held it"), nil
 }
 
-// fetchBase returns a new database with the base's state. Every member has the same parts, so each comes from whichever is prompt.
-// It sets last to the source of the last that it has asked for, which may be false, or to none if that did not come.
-func (u *Upgrade) fetchBase(ctx context.Context, sources []mesh.Source, last *mesh.Source, base *wire.Checkpoint) (*statedb.DB, error) {
-	type given struct {
-		*wire.SnapshotPart
-		by mesh.Source
-	}
-	line, number := link.NewLine(), uint32(0)
-	next := func() (*wire.SnapshotPart, error) {
-		request := &wire.BaseRequest{Part: number}
-		part, err := link.Fetch(link.InBackground(ctx, link.SnapshotPartBytes), line, sources, askNextAfter, partTimeout, func(ctx context.Context, source mesh.Source) (given, error) {
-			part, err := source.GetBase(ctx, request)
-			return given{part, source}, err
-		})
-		*last, number = part.by, number+1
-		return part.SnapshotPart, err
-	}
-	if _, err := next(); err != nil { // the first part has only the checkpoint
+// fetchBase returns a new database with the base's state. All of it comes from one member, since a record that is left out shows only at the end.
+func (u *Upgrade) fetchBase(ctx context.Context, source mesh.Source, base *wire.Checkpoint, isOutpaced func(rate float64) bool) (*statedb.DB, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The first part is small, so a paused peer is soon passed over.
+	brief, stop := context.WithTimeout(ctx, partTimeout/5)
+	defer stop()
+	if _, err := source.GetBase(brief, new(wire.BaseRequest)); err != nil {
 		return nil, err
 	}
 	db, err := statedb.Open(filepath.Join(u.Dir, restoringDir, stateDir))
 	if err != nil {
 		return nil, err
 	}
-	err = replica.Restore(db, base, next)
+	var part uint32
+	err = replica.Restore(db, base, earning(isOutpaced, cancel, func() (*wire.SnapshotPart, error) {
+		part++
+		return source.GetBase(ctx, &wire.BaseRequest{Part: part})
+	}))
 	if err == nil && base.TimeMs-u.standing.Head.TimeMs > longAbsence.Milliseconds() {
 		err = beginRebuildIn(u.Dir)
 	}

@@ -105,9 +105,4 @@ func (v *View) Suspension(name string) (_ Suspension, err error) {
 }
 
 // RevokedHospitals returns the names of those on a panel that report no more.
-func RevokedHospitals(panel *wire.Panel) (names []string) {
-	for _, seat := range panel.Revoked {
-		names = append(names, panel.Seats[seat].Hospital)
-	}
-	return names
-}
+func RevokedHospitals(panel *wire.Panel) []string { return namesIn(panel, panel.Revoked) }

@@ -22,8 +22,7 @@ func (v *View) willCentre(spec *wire.ChallengeSpec, entered []*wire.Tally) bool 
 	}
 	panel := form.PanelOfFinal(spec)
 	proved := lists.Count(entered, func(t *wire.Tally) bool { return form.CanBeCentred(spec, t) && !v.isBarred(t) })
-	seats := lists.Pick(state.Panels.Must(v, panel).Seats, v.widestCohort(panel))
-	return form.WillCentre(spec, len(entered), proved, lists.Map(seats, (*wire.Seat).GetRecords))
+	return form.WillCentre(spec, len(entered), proved, state.RecordsIn(state.Panels.Must(v, panel), v.widestCohort(panel)))
 }
 
 func (v *View) centredRound(challenge string) *state.CentredRound {

@@ -39,12 +39,7 @@ func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error 
 	return nil
 }
 
-func recordsOn(panel *wire.Panel) (total uint64) {
-	for _, seat := range panel.Seats {
-		total += seat.Records
-	}
-	return total
-}
+func recordsOn(panel *wire.Panel) uint64 { return recordsOf(panel, allSeats(panel)) }
 
 // enrol ties a hospital to its records and their class counts (the rule on test sets).
 func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -15,13 +16,8 @@ import (
 // to today's limit, and where it falls short, excludes hospitals from all further sums as [cohort.Rule.Inherit] says.
 
 // ExcludedHospitals returns the names of those on a panel.
-func ExcludedHospitals(panel *wire.Panel) (names []string) {
-	for _, seat := range panel.Seats {
-		if seat.Excluded {
-			names = append(names, seat.Hospital)
-		}
-	}
-	return names
+func ExcludedHospitals(panel *wire.Panel) []string {
+	return namesIn(panel, lists.Filter(allSeats(panel), func(seat uint32) bool { return panel.Seats[seat].Excluded }))
 }
 
 func (s *step) inheritHistories() {

@@ -36,6 +36,16 @@ func Find[T any](items []T, isWanted func(T) bool) (none T) {
 	return none
 }
 
+// Filter returns the items that are wanted in a new list, which is nil if there are none.
+func Filter[T any](items []T, isWanted func(T) bool) (wanted []T) {
+	for _, item := range items {
+		if isWanted(item) {
+			wanted = append(wanted, item)
+		}
+	}
+	return wanted
+}
+
 // Count returns how many items are wanted.
 func Count[T any](items []T, isWanted func(T) bool) (n int) {
 	for _, item := range items {

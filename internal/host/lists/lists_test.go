@@ -13,6 +13,7 @@ func TestEachKeepsTheOrder(t *testing.T) {
 		"Convert": slices.Equal(Convert[float64](numbers), []float64{4, 7, 2, 9}),
 		"Pick":    slices.Equal(Pick(numbers, []int{3, 0, 3}), []int{9, 4, 9}),
 		"Find":    Find(numbers, isOdd) == 7 && Find(numbers[:1], isOdd) == 0,
+		"Filter":  slices.Equal(Filter(numbers, isOdd), []int{7, 9}) && Filter(numbers[:1], isOdd) == nil,
 		"Count":   Count(numbers[:3], isOdd) == 1,
 		"Sum":     Sum(numbers) == 22 && Sum([]float64{1e20, -1e20, 1}) == 1,
 		"UpTo":    slices.Equal(UpTo[int64](3), []int64{0, 1, 2}),

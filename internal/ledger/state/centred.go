@@ -27,9 +27,7 @@ func (v *View) CentredRound(challenge string) (_ *CentredRound, err error) {
 		return nil, nil
 	}
 	r := &CentredRound{Final: Finals.Must(v, challenge), Spec: spec, Spent: Accounts.Get(v, form.PanelOfFinal(spec)).GetSpent()}
-	for _, number := range r.Centred.Steps {
-		r.Steps = append(r.Steps, Tallies.Must(v, NumberID(number)))
-	}
+	r.Steps = v.Numbered(r.Centred.Steps)
 	return r, nil
 }
 
@@ -48,12 +46,7 @@ var errNoStepDue = errors.New("no further step of the centred round was due")
 func (v *View) StepAfter(r *CentredRound, done int, height uint64) (_ *wire.Tally, err error) {
 	defer Catch(&err)
 	t := &wire.Tally{Panel: form.PanelOfFinal(r.Spec), Step: new(wire.Step)}
-	var published []*wire.Tally
-	for _, number := range r.Tallies {
-		if finalist := Tallies.Must(v, NumberID(number)); finalist.Result != nil && finalist.Result.At.GetHeight() <= height {
-			published = append(published, finalist)
-		}
-	}
+	published := lists.Filter(v.Numbered(r.Tallies), func(t *wire.Tally) bool { return t.Result != nil && t.Result.At.GetHeight() <= height })
 	panel := Panels.Must(v, t.Panel)
 	isOdd := func(t *wire.Tally) bool {
 		return !t.Carries || t.NoiseWidth != published[0].NoiseWidth || !slices.Equal(t.Seal.GetCohort(), r.Cohort) || len(t.Result.Counts) != form.ShapeOf(r.Spec, t).Published()

@@ -27,9 +27,7 @@ func (v *View) Form(t *wire.Tally, hospital string) (_ *form.Form, err error) {
 		return nil, err
 	}
 	f.Sharings = Keys.Must(v, NumberID(v.KeyEpochOf(t)))
-	for _, number := range t.Step.GetFinalists() {
-		f.Finalists = append(f.Finalists, Tallies.Must(v, NumberID(number)))
-	}
+	f.Finalists = v.Numbered(t.Step.GetFinalists())
 	f.SetTally(t)
 	return f, nil
 }

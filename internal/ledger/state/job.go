@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -51,11 +52,11 @@ func WhyStopped(job *wire.Job) string {
 }
 
 // CohortRecords returns the number of records of each hospital in a sealed tally's cohort.
-func CohortRecords(panel *wire.Panel, t *wire.Tally) (records []uint64) {
-	for _, seat := range t.Seal.Cohort {
-		records = append(records, panel.Seats[seat].Records)
-	}
-	return records
+func CohortRecords(panel *wire.Panel, t *wire.Tally) []uint64 { return RecordsIn(panel, t.Seal.Cohort) }
+
+// RecordsIn returns the number of records in each of some seats.
+func RecordsIn(panel *wire.Panel, seats []uint32) []uint64 {
+	return lists.Map(seats, func(seat uint32) uint64 { return panel.Seats[seat].Records })
 }
 
 // JobOf returns the job of which a tally is a round, or nil for a submission.

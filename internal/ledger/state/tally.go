@@ -137,3 +137,11 @@ func WasDropped(t *wire.Tally) error {
 	}
 	return wire.Refuse(wire.Reason_REASON_SET_ASIDE, "the second score %d was dropped, since %s", t.Number, WhyGivenUp(t))
 }
+
+// Numbered returns the tallies that a record names, or nil for none. Like [Table.Must], it needs a [Catch].
+func (v *View) Numbered(numbers []uint64) (tallies []*wire.Tally) {
+	for _, number := range numbers {
+		tallies = append(tallies, Tallies.Must(v, NumberID(number)))
+	}
+	return tallies
+}

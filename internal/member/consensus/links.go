@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -53,12 +54,7 @@ func (n *Node) keepLinks(ctx context.Context) {
 				dialled = append(dialled, peer)
 			}
 		})
-		var wanted []p2p.ID
-		for id := range peers {
-			if !network.Peers().Has(id) {
-				wanted = append(wanted, id)
-			}
-		}
+		wanted := slices.DeleteFunc(slices.Collect(maps.Keys(peers)), network.Peers().Has)
 		if len(peers) <= mostPeers {
 			// Two that dial each other at once may both hang up, so the one with the greater id dials only in every eighth pass.
 			wanted = slices.DeleteFunc(wanted, func(id p2p.ID) bool { return id < self && pass%8 != 4 })

@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -122,12 +123,10 @@ func (n *Node) SaysSilent(member *wire.Card, silent bool) {
 func (n *Node) nextIsAway(precommit *cmtproto.Vote) bool {
 	const silence = 2 * time.Second
 	roster := n.app.machine.Roster()
-	var away []*wire.Member
-	for _, member := range roster.Members {
-		if heard, ok := n.heard.Load(linkID(member.Card)); ok && time.Since(heard.(time.Time)) > silence {
-			away = append(away, member)
-		}
-	}
+	away := lists.Filter(roster.Members, func(member *wire.Member) bool {
+		heard, ok := n.heard.Load(linkID(member.Card))
+		return ok && time.Since(heard.(time.Time)) > silence
+	})
 	if len(away) > identity.Faulty(len(roster.Members)) {
 		away = nil
 	}

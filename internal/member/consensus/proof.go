@@ -8,6 +8,7 @@ import (
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -88,11 +89,7 @@ func Contradicts(db *statedb.DB, decision *wire.Decision) bool {
 }
 
 func votersOf(members []*wire.Member) *types.ValidatorSet {
-	var voters []*types.Validator
-	for _, member := range members {
-		voters = append(voters, types.NewValidator(ed25519.PubKey(member.Card.VoteKey), 1))
-	}
-	return types.NewValidatorSet(voters)
+	return types.NewValidatorSet(lists.Map(members, func(m *wire.Member) *types.Validator { return types.NewValidator(ed25519.PubKey(m.Card.VoteKey), 1) }))
 }
 
 // CheckBootstrapState stands in for the agreement of f+1 members that [Plant] needs, given a checkpoint that is known

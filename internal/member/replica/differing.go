@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -38,13 +39,8 @@ func (r *Replica) showDifference(peer uint32, its *wire.Checkpoint) {
 }
 
 // Differing returns the members that hold another history than this one, by their own word.
-func (r *Replica) Differing() (members []*wire.Member) {
+func (r *Replica) Differing() []*wire.Member {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, member := range r.latest().membership.Roster.Members {
-		if time.Since(r.heard[member.Id].differed) < differsFor {
-			members = append(members, member)
-		}
-	}
-	return members
+	return lists.Filter(r.latest().membership.Roster.Members, func(m *wire.Member) bool { return time.Since(r.heard[m.Id].differed) < differsFor })
 }

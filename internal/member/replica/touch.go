@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // outOfTouchAfter is three of the intervals at which each peer repeats its checkpoint.
@@ -27,11 +29,9 @@ func (r *Replica) WhileCurrent(ctx context.Context) error {
 func (r *Replica) HearsQuorum() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	m, heard := r.latest().membership, 0
-	for _, member := range m.Roster.Members {
-		if member.Id == m.self || time.Since(r.heard[member.Id].at) < outOfTouchAfter {
-			heard++
-		}
-	}
+	m := r.latest().membership
+	heard := lists.Count(m.Roster.Members, func(member *wire.Member) bool {
+		return member.Id == m.self || time.Since(r.heard[member.Id].at) < outOfTouchAfter
+	})
 	return heard >= identity.Quorum(len(m.Roster.Members))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -155,6 +156,19 @@ func (w *world) checkBoards() {
 			if w.shared && slices.ContainsFunc(s.classesOf(w.presentOn(name)), func(c class) bool { return lt.Must(s.find(c.present)) != nil }) {
 				w.fail("a team is not ranked by its best model on shared records, though a safe cohort takes no patch", "%s on %s", wrong.Team, name)
 			}
+		}
+	}
+}
+
+// noteResults follows each block. A result stands, even if a score that was held is then set aside and hands its share back.
+func (w *world) noteResults() {
+	for _, spec := range w.specs {
+		panel := form.TestPanel(spec.Name)
+		if !state.Epochs.Get(w.view, panel).GetResult() {
+			delete(w.emptyAtResult, panel)
+		} else if _, isNoted := w.emptyAtResult[panel]; !isNoted {
+			noise := w.challenge(panel).Spec.Noise
+			w.emptyAtResult[panel] = noise != nil && !w.canPay(panel, form.ShareOfBudget(noise), 1)
 		}
 	}
 }

@@ -32,6 +32,14 @@ A hospital whose timers are near a limit, that has a claim, or that owes a sign 
 Nearly all of that is the leases'. A vouch that is mostly stale was tried on a copy of its tallies, and is now judged without (`56ef1ca7`), which takes the garbage of the block with 16 reports from 2.9 MB to 1.9.
 A feed now sends a hospital its record as it is stored (`4d253e99`), which was not timed.
 
+## The mixed worlds
+
+Their hospitals read the rounded timers, so they played other worlds, and two tests of `ledger/mixed` failed until the players were given exact ones. Three worlds that were then compared step by step are as they were before.
+The other worlds showed two cases in which a judge asks for more than the rules give:
+
+- A result came when the fund was empty, and a held score that was then set aside handed a share back. The result stands, as the rules say, and the judge now knows that.
+- The fund has one score for each team and no more, and keeps those from teams that have had one. The judge expects them to be spent. **That is not settled.** The same finding came in 1 of 201 fresh worlds at `9acecf9a`, so `-worlds` can fail on it.
+
 ## What is left
 
 - A block with 16 reports still decodes and writes its tally's progress whole, which is 74 kB. Its signatures and its own hospitals would take about 1 ms. Pages of progress would change the state for about 4 ms of a block.

@@ -263,5 +263,9 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-model-that-hospitals-run](2027-01-10-a-model-that-hospitals-run.md) | why the terms fix an external model's one submission, which bins suit a validation, and how its report is made |
 | [no-deviation-between-sites](2027-01-10-no-deviation-between-sites.md) | what a sum of squares tells of one site, and why no report has it |
 | [a-national-deadline](2027-01-10-a-national-deadline.md) | 250 hospitals, 100 members and the rush on many machines, and what held the readers' memory |
+| [blocks-on-wide-panels](2027-01-10-blocks-on-wide-panels.md) | why timers are stored rounded down, and what a block costs at 1,000 hospitals |
+| [a-killed-hospital](2027-01-10-a-killed-hospital.md) | when a score passes over one, what churn does to the ranking, and the half-year on other seeds |
+| [the-wait-for-a-block](2027-01-10-the-wait-for-a-block.md) | the floor for ordering an entry, and seven ways round it that were not built |
+| [a-hundred-members](2027-01-10-a-hundred-members.md) | the storm of repeats in their first run with proofs, and what was cut |
 | [only-the-bytes-that-a-reader-checks](2027-01-10-only-the-bytes-that-a-reader-checks.md) | receipts without proofs of inference, tosses that are kept once, and what a member keeps for a score |
 | [back-at-the-speed-of-the-line](2027-01-10-back-at-the-speed-of-the-line.md) | a member's return from a lost disk, and the new words of promises 19 and 20 |

@@ -155,7 +155,8 @@ func (a agreement) risks() (l lines) {
 		l.add("A PATIENT, IN PART. All scores on a set together have %s", worstOf(noise.Budget, noise.Delta))
 		l.addIf(a.terms.SealedFinal, "The final spends all of its budget at once, in equal shares among the teams that enter. If only one does, its model has all of it.")
 		l.addIf(a.terms.CentredRound, "If enough teams enter, %d%% of that goes to a centred round. The models are run twice more, and anyone learns two more totals, with noise: "+
-			"how many patients the models disagree on by how much, and each model's error less the mean of all. One team whose model stands apart on a patient can aim most of that at them.", centred.LengthsPercent+centred.WeighedPercent)
+			"how many patients the models disagree on by how much, and each model's error less the mean of all. One team whose model stands apart on a patient can aim most of that at them. "+
+			"If any hospital stops after the first round, the first reports are decrypted once more instead, with less noise and within the same budget. Those have any patient who has withdrawn since.", centred.LengthsPercent+centred.WeighedPercent)
 		l.addIf(a.terms.SameRecordsAs != "", "That budget is shared with %s, which has the same patients.", a.terms.SameRecordsAs)
 	} else if a.isScored() {
 		l.add("ANY PATIENT. Scores have NO NOISE. A team can read patients' outcomes, and whole records, from them.")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 )
@@ -51,8 +50,8 @@ func (t *task) finishInTurn(ctx context.Context, finish func(withdrawn []int) (*
 // encrypt encrypts the true counts and then their noise, and makes their row proof.
 // That takes the same time whatever the counts are, so it needs no time slot.
 func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
-	if t.recalled != nil && !slices.Equal(withdrawn, t.recalled.withdrawn) {
-		return nil, errOtherPatients
+	if t.recalled != nil && t.mustProveAgain(withdrawn) {
+		return nil, errProveAgain
 	}
 	counts, err := t.set.Without(&t.form, draft.Results, withdrawn, false)
 	if err != nil {

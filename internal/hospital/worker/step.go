@@ -27,9 +27,15 @@ type recalled struct {
 
 var (
 	errOtherBins = errors.New("a finalist does not give the bins that this hospital reported")
-	// errOtherPatients begins the step's own proof again at once. The finalists are not run again.
-	errOtherPatients = fmt.Errorf("%w, since a patient has withdrawn during its proof", schedule.ErrChangedTier)
+	// errProveAgain begins the step's own proof again at once. The finalists are not run again.
+	errProveAgain = fmt.Errorf("the step is proved again: %w", schedule.ErrChangedTier)
 )
+
+// mustProveAgain reports whether a step's proof is to be thrown away. It is if a patient has withdrawn during it, and otherwise on the toss
+// of a secret coin, so a late report at most doubles the odds of a withdrawal. No fixed slot could hide one, since it may come at the slot's end.
+func (t *task) mustProveAgain(withdrawn []int) bool {
+	return t.set.MostWithdrawn() > 0 && (t.worker.toss() || !slices.Equal(withdrawn, t.recalled.withdrawn))
+}
 
 // step is an attempt at one.
 func (t *task) step(ctx context.Context, modelMemory schedule.Room) error {

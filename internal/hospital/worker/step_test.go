@@ -32,6 +32,18 @@ import (
 type stepping struct {
 	withdrawing
 	jobs []Job
+	// toss stands for the worker's coin. Without it, no proof is thrown away by chance.
+	toss func() bool
+	// before, if set, is who has withdrawn when the first proof begins.
+	before []int
+}
+
+func (c *stepping) Withdrawn() (withdrawn []int) {
+	if c.before == nil {
+		return c.withdrawn
+	}
+	withdrawn, c.before = c.before, nil
+	return withdrawn
 }
 
 func (c *stepping) Finalists(context.Context) ([]Job, error) { return c.jobs, nil }
@@ -80,6 +92,7 @@ func (c *stepping) answer(t *testing.T, set *recordset.Set) (slots []time.Durati
 		return slot, 0
 	}}))
 	defer w.Close()
+	w.toss = func() bool { return c.toss != nil && c.toss() }
 	asked := *c.form
 	asked.Finalists = nil
 	w.Queue(Job{Coordinator: c, Form: asked, Set: set})(t.Context())
@@ -132,6 +145,37 @@ func TestAStepsTimeSlotsFollowFromPublicFacts(t *testing.T) {
 	const runs, ofTheStep = 4, 3
 	if len(slots[0]) != runs+ofTheStep || !slices.Equal(slots[0], slots[1]) {
 		t.Errorf("the slots are %v", slots)
+	}
+}
+
+// P860. A patient withdraws just as the first proof ends, or else the coin comes up heads there.
+func TestAWithdrawalDuringAStepLooksLikeChance(t *testing.T) {
+	var slots [][]time.Duration
+	for _, withdraws := range []bool{true, false} {
+		c, set := newStep(t, falling)
+		c.withdrawn = []int{0, 2}
+		tosses := 0
+		c.toss = func() bool { tosses++; return tosses == 1 && !withdraws }
+		if withdraws {
+			c.before = []int{2}
+		}
+		slots = append(slots, c.answer(t, set))
+		if len(c.reports) != 1 || len(c.reports[0].Withdrawn) != 2 || tosses != 2 {
+			t.Errorf("it made %d reports from %d proofs", len(c.reports), tosses)
+		}
+	}
+	if !slices.Equal(slots[0], slots[1]) {
+		t.Errorf("the slots are %v", slots)
+	}
+	w, heads := lt.Must(New(t.Context(), new(settings.Config), slog.New(slog.DiscardHandler), Hooks{})), 0
+	defer w.Close()
+	for range 10_000 {
+		if w.toss() {
+			heads++
+		}
+	}
+	if heads < 4600 || heads > 5400 { // which is 8 deviations
+		t.Errorf("the coin gave %d heads", heads)
 	}
 }
 

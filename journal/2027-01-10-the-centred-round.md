@@ -48,7 +48,7 @@ Those that are not kept are ranked by their own score, and not in a tier below a
 
 ## Does it bound a hospital that cheats?
 Not in deviations: among seven, it can still move a finalist by 5.3, in a direction that a coin picks. While the round runs to its end, those are the smaller deviations.
-But it can leave once it has seen the first round. The spare then has 1.03 times a plain final's noise, and with luck in both coins it can push 1.3 times as far as there. `tied` adds up both rounds, and so allows for that.
+But it can leave once it has seen the first round. So the spare ranks alone, with 1.13 times a plain final's noise: see [C3701](bugs/C3701-a-second-toss-by-choosing-the-spare.md).
 
 ## The forecast and the template
 The forecast takes the order's noise as a fifth of the first round's.

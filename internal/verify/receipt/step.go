@@ -107,7 +107,7 @@ func (c *check) ranking() (_ string, err error) {
 		scores = append(scores, s)
 	}
 	c.pooled, err = score.Pool(c.round, scores)
-	return "each finalist's figure was computed here, from those sums and from its score in the first round", err
+	return "each finalist's figure was computed here, from those sums and from the scores of the first round", err
 }
 
 // carrying returns next, which must give a finalist's reports in order, and a check of what the ledger says that they carry.

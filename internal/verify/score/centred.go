@@ -18,7 +18,7 @@ import (
 // CentredRound is where a final's centred round stands.
 type CentredRound struct {
 	Ended bool `json:"ended"`
-	// RankedWith is then what the first round is pooled with: "sums", "spare", or "nothing".
+	// RankedWith is then what follows the first round: "sums", "spare", or "nothing".
 	RankedWith string `json:"ranked_with,omitempty"`
 	// Published has the numbers of the steps that have a receipt, in order.
 	Published []uint64 `json:"published_steps"`
@@ -49,7 +49,7 @@ func DescribeRound(r *state.CentredRound) *CentredRound {
 	case !d.Ended:
 		d.Words = "members are decrypting the centred round's last step"
 	case form.IsSpare(last):
-		d.RankedWith, d.Words = "spare", "the centred round could not be finished over the whole cohort, so each finalist is ranked as the mean of its score and of a spare one with less noise"
+		d.RankedWith, d.Words = "spare", "the centred round could not be finished over the whole cohort, so each finalist is ranked by a spare score, which has less noise than its own"
 	default:
 		d.RankedWith, d.Words = "sums", fmt.Sprintf("%d finalists were kept for the centred round, and are ranked as the mean of that and of their own scores, each weighed by its precision; "+
 			"any other is ranked by its own score", len(last.Step.Finalists))
@@ -69,7 +69,7 @@ type Pooled struct {
 }
 
 // Pool returns the figures of the finalists in the last step of a round that has ended, best first, given at least their scores.
-// Each round's are taken less their mean, and averaged by inverse variance. The first round's mean is then added again.
+// Each round's are taken less their mean, and averaged by inverse variance, though a spare counts alone. The first round's mean is then added again.
 func Pool(r *state.CentredRound, scores []*Score) ([]Pooled, error) {
 	last := r.Last()
 	if last.GetResult() == nil {
@@ -94,8 +94,12 @@ func Pool(r *state.CentredRound, scores []*Score) ([]Pooled, error) {
 	first := mean(lists.Map(own, func(s *Score) float64 { return s.merit.Deviation * s.merit.FairShare }))
 	second := form.WidthOf(r.Spec, last).Sigma(len(r.Cohort)) * perRecord
 	part := math.Pow(second/math.Hypot(first, second), 2) // the first round's
+	if form.IsSpare(last) {
+		// A hospital chooses the spare by leaving, once it has seen how the first round's coin fell. If that counted here, it would have two tosses.
+		part = 0
+	}
 	bias := (1 - part) * biasOfWeights(r)
-	deviation := math.Hypot(first*second/math.Hypot(first, second), bias)
+	deviation := math.Hypot(math.Hypot(part*first, (1-part)*second), bias)
 	level, offset, pooled := mean(firsts), mean(seconds), make([]Pooled, len(own))
 	for i, s := range own {
 		figure, m := level+float64(part*(firsts[i]-level))+float64((1-part)*(seconds[i]-offset)), s.merit

@@ -257,6 +257,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-streams-checked](2027-01-10-the-streams-checked.md) | what an independent test of streams, quicker blocks and new kernels ran, found and did not try |
 | [terms-that-rank](2027-01-10-terms-that-rank.md) | how the template chooses terms for the records, and its forecast of Kendall's τ against real runs |
 | [the-centred-round](2027-01-10-the-centred-round.md) | why it is two tallies, how the spare rides on the ledger, who is kept, and what a hospital that cheats can still do |
+| [attacking-the-centred-round](2027-01-10-attacking-the-centred-round.md) | what an independent test of it tried and found, and what a hospital or teams that cheat can still do |
 | [a-half-year](2027-01-10-a-half-year.md) | the rules on epochs in virtual time and on real nodes, which rule for a narrow score is best, and ties for a score that lacks records |
 | [the-epochs-checked](2027-01-10-the-epochs-checked.md) | how an independent test made the wrong team win and sharpened an old leak, the fixes, and which judges got easier |
 | [the-judges-read](2027-01-10-the-judges-read.md) | an independent reading of the tests that changed with epochs and the default terms, and the strictness that it gave back |

@@ -104,16 +104,10 @@ func askOnly(panel *wire.Panel, seats []uint32) {
 
 // measuresOn returns the whole sets with the sums of all the panels that share a history, and then each one's subgroups with its own sums.
 func (v *View) measuresOn(c *cohorts, sharers []string, sealed map[string][][]uint32) []cohort.Measure {
-	measures := make([]cohort.Measure, 1)
-	for _, records := range c.Records {
-		measures[0].Sizes = append(measures[0].Sizes, cohort.Range{Least: records, Most: records})
-	}
+	measures := []cohort.Measure{{Sizes: lists.Map(c.Records, func(records uint64) cohort.Range { return cohort.Range{Least: records, Most: records} })}}
 	for _, name := range sharers {
 		own := v.cohortsOn(name)
-		var sums [][]int
-		for _, seats := range sealed[name] {
-			sums = append(sums, own.placesOf(convert[int](seats)))
-		}
+		sums := lists.Map(sealed[name], func(seats []uint32) []int { return own.placesOf(convert[int](seats)) })
 		measures[0].Sums = append(measures[0].Sums, sums...)
 		for _, sizes := range c.byPlace(v.SpecOf(name), own.panel, v.summedOn(name)) {
 			measures = append(measures, cohort.Measure{Sizes: sizes, Sums: sums, WholeCells: own.WholeCells})

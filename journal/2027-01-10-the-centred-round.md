@@ -52,6 +52,7 @@ But it can leave once it has seen the first round. So the spare ranks alone, wit
 
 ## The forecast and the template
 The forecast takes the order's noise as a fifth of the first round's.
+The template asks for the round while the final's records times the outcome's variance are under 500·√teams. Beyond that, noise moves the order less than a new draw of patients would.
 A bare `challenge template` printed terms for millions of records, with a warning. It now asks.
 
 ## Not done

@@ -95,7 +95,7 @@ type File struct {
 	SealedFinal *bool `toml:"sealed_final" json:"sealed_final,omitempty"`
 	Leaderboard *bool `toml:"leaderboard" json:"leaderboard,omitempty"`
 	// CentredRound is off by default for the same reason. It leaves the order of a final on a small set well under half of the noise, and the finalists'
-	// other figures twice as much. Set it where noise limits the order. See journal/2027-01-10-the-centred-round.md.
+	// other figures twice as much. The template sets it where noise limits the order. See journal/2027-01-10-the-centred-round.md.
 	CentredRound bool `toml:"centred_round,omitempty" json:"centred_round,omitempty"`
 	// FinalShortlist is the most teams that the organiser may name for the final. With 0, every team that has submitted is in it.
 	FinalShortlist uint32 `toml:"final_shortlist,omitzero" json:"final_shortlist,omitempty"`

@@ -3,9 +3,12 @@ package challenge
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 )
 
@@ -14,6 +17,9 @@ const (
 	fewestScores = 5
 	// usualFund lets a board rank every team again three times, as hospitals leave or join. From fundedScores on, the usual 5% does that.
 	usualFund, fundedScores = 3, 60
+	// A final gets a centred round while its records times the outcome's variance are under so many times the root of its finalists.
+	// Beyond that, noise moves the order less than a new draw of patients would.
+	centredBelow = 500
 )
 
 // Proposal is some lines for a challenge's file, in place of any with the same keys, and the forecast with them.
@@ -91,12 +97,20 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 	} else if f.HasFinal() {
 		f.SealedFinal, lines = new(true), append(lines, "sealed_final = true")
 	}
+	wasCentred := f.CentredRound
+	f.CentredRound = false
 	spec, err := f.Spec()
 	if err != nil {
 		return nil
 	}
 	if spec.Noise.Study && spec.ProofSample != 0 && len(spec.Shape) == 0 && p.Records <= UsualRecords { // so few scores on a table can afford that
 		lines = append(lines, `proof_sample = "all"`)
+	}
+	spec.CentredRound = true
+	spec.CentredRound = form.MayCentre(spec, ledger.MostFinalists(spec)) && form.CheckSpec(spec) == nil &&
+		float64(p.Records)*p.Prevalence*(1-p.Prevalence) < centredBelow*math.Sqrt(float64(ledger.MostFinalists(spec)))
+	if spec.CentredRound || wasCentred {
+		lines = append(lines, fmt.Sprint("centred_round = ", spec.CentredRound))
 	}
 	forecast, err := NewForecast(spec, p)
 	if err != nil {

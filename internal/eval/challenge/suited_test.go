@@ -51,6 +51,18 @@ func TestTheTemplateGivesALeaderboardOnlyWhereTheRecordsAffordOne(t *testing.T) 
 	}
 }
 
+func TestTheTemplateCentresAFinalWhoseOrderNoiseWouldLimit(t *testing.T) {
+	for plan, want := range map[*Plan]bool{
+		new(planFor("class", 7000, 0.2, 60)): true, new(planFor("class", 24_000, 0.2, 60)): true, new(planFor("class", 24_500, 0.2, 60)): false,
+		new(planFor("class", 2000, 0.2, 4)): false, new(planFor("classes", 2000, 0.2, 60)): false, new(planFor("labels", 2000, 0.2, 60)): false,
+	} {
+		text, _, err := plan.Template()
+		if spec := lt.Must(read(t, lt.Must(text, err))); spec.CentredRound != want {
+			t.Errorf("%+v gets %v", plan, spec)
+		}
+	}
+}
+
 func TestOneTeamNeedsNoFinal(t *testing.T) {
 	text, _, err := planFor("class", 20_000, 0.2, 1).Template()
 	if err != nil {

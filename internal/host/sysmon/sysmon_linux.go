@@ -38,7 +38,7 @@ import (
 // a fifteenth to a small node's CPU. If this fails, the process only uses that much more. It returns once that is done, so a process may then confine itself.
 // In a process with one thread, which is a small hospital's, it sleeps for 10 ms, and so long can a sync hold up other work there.
 //
-// No other thread must get so much slack. One that is about to take a goroutine from another first sleeps for 3 microseconds.
+// No other thread must get so much slack. One that is about to take a goroutine from another first sleeps for 3 microseconds. Package trouble keeps it from new threads, unless the process is confined.
 func Calm() {
 	slack := 2_000_000 // in ns
 	if runtime.GOMAXPROCS(0) == 1 {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	_ "github.com/tallyboard/tallyboard/internal/host/trouble" // as every node does
 )
 
 // A later Go might start its threads in another order. Time slots would then end late on one of them.
@@ -42,4 +44,22 @@ func TestOnlyAThreadThatRunsNoGoroutineIsCalmed(t *testing.T) {
 			t.Fatalf("its slack is %q: %v", slack, err)
 		}
 	}
+}
+
+// The monitor starts a thread whenever all the others are in system calls. A new thread gets the slack of the one that started it.
+func TestNoThreadInheritsTheMonitorsSlack(t *testing.T) {
+	Calm()
+	var sleeping sync.WaitGroup
+	for range 8*runtime.GOMAXPROCS(0) + 32 {
+		sleeping.Go(func() {
+			runtime.LockOSThread()
+			slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+			runtime.UnlockOSThread()
+			if slack >= 2_000_000 {
+				t.Errorf("a goroutine's thread has a slack of %d ns", slack)
+			}
+			_ = unix.Nanosleep(&unix.Timespec{Nsec: 500e6}, nil)
+		})
+	}
+	sleeping.Wait()
 }

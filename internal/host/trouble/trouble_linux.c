@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -24,7 +25,10 @@ int __real_pthread_create(pthread_t *, const pthread_attr_t *, void *(*)(void *)
 // The linker sends the program's own calls of pthread_create here. Go's runtime would give up after 0.2 s, and abort.
 int __wrap_pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
 	for (long waited_ms = 0;; waited_ms += RETRY_MS) {
+		int slack_ns = prctl(PR_GET_TIMERSLACK); // package sysmon gives Go's monitor a long one, which its threads would inherit
+		prctl(PR_SET_TIMERSLACK, 0L);
 		int refusal = __real_pthread_create(thread, attributes, run, argument);
+		prctl(PR_SET_TIMERSLACK, (long)slack_ns);
 		if (refusal != EAGAIN || patience_ms == 0) return refusal;
 		if (waited_ms >= patience_ms) stop("tallyboard: the system allows no more threads; end other processes or raise the limit on tasks, and start this again\n");
 		struct timespec rest = {0, RETRY_MS * 1000000};

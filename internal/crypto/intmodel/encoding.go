@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 )
 
 // ErrEncoding reports bytes that are not the one encoding of a model.
@@ -40,11 +39,6 @@ func (w *writer) model(m *Model, putTerms func(*Unit)) {
 		putList(w, l.Table.Slopes)
 		putList(w, l.Table.Intercepts)
 		w.put(len(l.Trees))
-		room := 0 // growing bit by bit would leave five times a forest's bytes in garbage
-		for _, tree := range l.Trees {
-			room += 3*len(tree.Nodes) + 4*len(tree.Leaves)
-		}
-		*w = slices.Grow(*w, room)
 		for _, tree := range l.Trees {
 			w.put(len(tree.Nodes))
 			for _, node := range tree.Nodes {

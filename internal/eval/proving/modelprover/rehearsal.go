@@ -39,7 +39,8 @@ func NewRehearsal(ctx context.Context) (*Rehearsal, error) {
 	if err != nil {
 		return nil, err
 	}
-	set, err := inferenceprover.Enrol(ctx, schema, nil, make([]int32, records*features), make([]int, records), [32]byte{}, 1)
+	zeros := make([]int32, records*features)
+	set, err := inferenceprover.Enrol(ctx, schema, nil, zeros, make([]int, records), [32]byte{}, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +49,7 @@ func NewRehearsal(ctx context.Context) (*Rehearsal, error) {
 	subject := inference.Subject{Enrolment: set.Enrolment(), Model: model, Strides: inference.Strides{Front: stride, Rest: stride}}
 	work, err := inferenceprover.WorkOf(model, records, subject.Strides, 0, group.Accelerated())
 	dense := denseModel(schema.Features)
-	evaluator, zeros, outcomes := dense.Evaluator(), make([]int32, records*features), make([]uint16, records)
+	evaluator, outcomes := dense.Evaluator(), make([]uint16, records)
 	return &Rehearsal{
 		Estimate:   Work{Work: work}.Total() * 84 / 100, // so small a proof stays in the caches, and checks itself cheaply
 		Evaluation: records * dense.Time(),

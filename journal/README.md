@@ -270,3 +270,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-hundred-members](2027-01-10-a-hundred-members.md) | the storm of repeats in their first run with proofs, and what was cut |
 | [only-the-bytes-that-a-reader-checks](2027-01-10-only-the-bytes-that-a-reader-checks.md) | receipts without proofs of inference, tosses that are kept once, and what a member keeps for a score |
 | [back-at-the-speed-of-the-line](2027-01-10-back-at-the-speed-of-the-line.md) | a member's return from a lost disk, and the new words of promises 19 and 20 |
+| [a-small-hospitals-report](2027-01-10-a-small-hospitals-report.md) | what a report costs on a wide panel beside its arithmetic, what was cut, and what is left |

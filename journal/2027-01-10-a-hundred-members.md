@@ -20,6 +20,21 @@ Proofs were only 15% of a member, and running the rules 7%. Fragments were not u
 
 None but the first and third changes anything among 12 members or fewer.
 
+## The second run
+
+At `65c2e121`, with those changes, **every promise held**. The machines had the same sizes but a quicker processor, Zen 5, and the seed was another, so the times are not like for like. The counts depend less on that. Each run was made once.
+
+| | first | second |
+| --- | --- | --- |
+| wait: p50; p99 | 100 s; 192 s | 8.1 s; 21.3 s |
+| reads, p99 | 11.9 s | 0.82 s |
+| CPU-s for a score: a member; a hospital | 24.6; 1.04 | 12.1; 0.30 |
+| sent by a member for a score | 115 MB | 39 MB |
+| a middling member's polls; requests that took a turn | 11,700; 66,000 | 540; 7,200 |
+| its wait for a vouch to be ordered | 15 s | 1.3 s |
+
+A member still wrote 61 MB to its disk for a score, or about 30 for a tally, and its memory peaked at 2.4 GiB. Whether the promises hold on the slower machines is not known.
+
 ## What could not be measured
 
 Five cores cannot show the storm. A cut with 22 members and 140 hospitals, run once before and once after, is bound by its proofs: a member's CPU for a score was 3.07 s and 3.03, and both runs broke promise 20.

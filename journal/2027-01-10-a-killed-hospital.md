@@ -11,7 +11,7 @@ The targets are a p99 of 5 s, one ranking, and 90% of the reachable records.
 | --- | --- |
 | wait 1 s in the place of 4, for all | on a narrow panel every restart would then spend splits and make scores narrow, which is what the 4 s prevent |
 | seal at a share of the reports | slow hospitals would be left out for being slow, against promise 14 |
-| **pass over a hospital whose streams have ended, if the score is ranked without it** | a quorum says so after 0.5 s; the sum obeys the same rule as any other, and no patch is spent |
+| **pass over a hospital whose streams have ended, if the score is ranked without it** | a quorum says so after 0.5 s; the sum obeys the same rule as any other, though a restart can now spend a split or leave its cell out, as a longer absence does |
 
 The last was built (`7c731a75`). It applies to first scores on a base with a tolerance, which takes over 50 hospitals. A hospital that hangs, or whose line is cut, ends no stream, and still costs 4 s.
 
@@ -41,5 +41,5 @@ The half-year's hospitals fall silent, as before. With `-killed` their streams e
 | 3 | 92.0%; 89.0% | 92.0%; 89.1% | 90.2%; 85.7% |
 | 4 | 88.1%; 84.4% | 87.4%; 83.6% | stopped |
 
-So passing over changes little, but **the target of 90% in both holds only for seed 1, on which the rules were chosen, and only with silent hospitals.** The panel has its 14th and last patch before the half-year ends.
+So passing over changes little, but **the target of 90% in both holds only for seed 1, on which the rules were chosen, and only with silent hospitals.**
 Eight times the work to search for a patch gave 88.9%, 83.7%, 91.2% and 88.1%. Neither that nor the earlier epoch was kept.

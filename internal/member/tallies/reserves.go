@@ -2,7 +2,6 @@ package tallies
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -20,6 +19,8 @@ const (
 	leastPatience, mostPatience, patiencePart = time.Second, 5 * time.Second, 4
 	// It steps in after so many times that whatever it sees, since liars can feign progress.
 	longestStandby = 5
+	// It counts on no member whose last signature is so much older than its own.
+	mostBlocksBehind = 8
 )
 
 func (l *load) patience() time.Duration {
@@ -29,11 +30,20 @@ func (l *load) patience() time.Duration {
 }
 
 // reserveRank returns how many of a tally's reserves step in before this member. It is negative if this member is none.
+// Those that are down or far behind do not count, so the first reserves take their places at once.
 func (w *Worker) reserveRank(number uint64) int {
 	const stride = identity.MaxMembers + 1 // a prime, so every member takes every place
-	members := w.Replica.Roster().Members
-	self := slices.IndexFunc(members, func(m *wire.Member) bool { return m.Id == w.Replica.Self() })
-	return (self+int(number)*stride)%len(members) - identity.Quorum(len(members))
+	members, own, ahead := w.Replica.Roster().Members, w.Replica.Head().Height, 0
+	for place := range members {
+		member := members[(place+int(number)*stride)%len(members)].Id
+		if member == w.Replica.Self() {
+			break
+		}
+		if _, height := w.Replica.Heard(member); height+mostBlocksBehind >= own {
+			ahead++
+		}
+	}
+	return ahead - identity.Quorum(len(members))
 }
 
 // standsBy reports whether this member leaves a tally's checks to the others. It stops once it has begun any, since it will then be wanted for a share too.
@@ -123,7 +133,7 @@ func (o *decrypter) isLeftToOthers() bool {
 	}
 	patience := o.load.patience()
 	if wait.For(o.d.needed, patience) && o.d.hasShares(o.d.key.Threshold()) {
-		wait.For(o.d.needed, (longestStandby-1)*patience)
+		wait.For(o.d.needed, patience) // and no longer, since those are not checked, and their members may never vouch
 	}
 	return o.d.needed.Err() != nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -48,6 +49,22 @@ func TestEachMemberIsEachReserveOfOneTallyInTwelve(t *testing.T) {
 	slices.Sort(ranks)
 	if !slices.Equal(ranks[8:], []int{-1, 0, 1, 2}) {
 		t.Errorf("its ranks are %v", ranks)
+	}
+}
+
+func TestAReserveCountsOnNoMemberThatHasFallenBehind(t *testing.T) {
+	r, number := newReserve(t)
+	old := &wire.SignedCheckpoint{Checkpoint: r.At, Signature: checkpoint.Sign(r.Consortium.Member(1), r.At)}
+	for range 10 {
+		r.Block()
+	}
+	r.CatchUp()
+	if r.ReserveRank(number) != 0 {
+		t.Fatal("it is no reserve while all keep up")
+	}
+	r.Worker.Replica.Endorsed(1, old)
+	if rank := r.ReserveRank(number); rank >= 0 {
+		t.Errorf("with a peer ten blocks behind, it is reserve %d", rank)
 	}
 }
 

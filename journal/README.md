@@ -271,3 +271,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [only-the-bytes-that-a-reader-checks](2027-01-10-only-the-bytes-that-a-reader-checks.md) | receipts without proofs of inference, tosses that are kept once, and what a member keeps for a score |
 | [back-at-the-speed-of-the-line](2027-01-10-back-at-the-speed-of-the-line.md) | a member's return from a lost disk, and the new words of promises 19 and 20 |
 | [a-small-hospitals-report](2027-01-10-a-small-hospitals-report.md) | what a report costs on a wide panel beside its arithmetic, what was cut, and what is left |
+| [a-starved-member](2027-01-10-a-starved-member.md) | why a wide burst collapsed, and why three members stand by and no committee checks inference |

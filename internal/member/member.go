@@ -299,6 +299,10 @@ func (m *member) serve(start func(...func(context.Context))) error {
 		m.fail(err)
 		return err
 	}
+	keepBlocks := sync.OnceFunc(func() { start(m.recovery.KeepBlocks) })
+	if recovery.IsRebuilding(m.config.Data) {
+		keepBlocks() // their pages come one by one, and so take little of the line from the blobs
+	}
 	if err := m.recovery.Rebuild(m.life); err != nil {
 		m.fail(err)
 		return err
@@ -309,7 +313,8 @@ func (m *member) serve(start func(...func(context.Context))) error {
 			card = own
 		}
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.tallies.Run, m.watchMemory, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
+		keepBlocks()
+		start(m.tallies.Run, m.watchMemory, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
 			func(ctx context.Context) { m.membership.Expose(ctx, &m.doubleSigns) })
 	}

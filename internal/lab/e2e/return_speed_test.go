@@ -207,7 +207,6 @@ func TestAMemberComesBackAtTheSpeedOfItsLineOrDisk(t *testing.T) {
 		}
 		return size
 	}
-	all := stored(source)
 
 	for name := range strings.SplitSeq(*returnCases, ",") {
 		victim.Kill()
@@ -248,13 +247,13 @@ func TestAMemberComesBackAtTheSpeedOfItsLineOrDisk(t *testing.T) {
 			c.restart(victim)
 		}
 		awaitLog("member is up", ups)
-		took, cpu := time.Since(began), cpuSecondsOf(victim)
+		took, cpu, all := time.Since(began), cpuSecondsOf(victim), stored(victim)
 		awaitLog("member is fully replicated", wholes)
-		whole, peak, waits := time.Since(began), peakMemoryOf(victim), stop()
+		whole, peak, inTheEnd, waits := time.Since(began), peakMemoryOf(victim), stored(victim), stop()
 		ok(t, rogue.Tell(c.Members[liar].Folder, ""))
 		rate := float64(all) / took.Seconds()
-		t.Logf("%s: %.2f GB in %.1f s is %.0f MB/s, or %.0f%% of the slower of its line's %.0f and its disk's %.0f; joined after %.1f s, and whole after %.1f; %.1f CPU-s since its last start, and at most %s; %d scores meanwhile, in a median of %v and at most %v",
-			name, float64(all)/1e9, took.Seconds(), rate/1e6, 100*rate/min(line, disk), line/1e6, disk/1e6, joined.Seconds(), whole.Seconds(), cpu, peak, len(waits), waits[len(waits)/2], waits[len(waits)-1])
+		t.Logf("%s: %.2f GB in %.1f s is %.0f MB/s, or %.0f%% of the slower of its line's %.0f and its disk's %.0f; joined after %.1f s, and whole with %.2f GB after %.1f; %.1f CPU-s since its last start, and at most %s; %d scores meanwhile, in a median of %v and at most %v",
+			name, float64(all)/1e9, took.Seconds(), rate/1e6, 100*rate/min(line, disk), line/1e6, disk/1e6, joined.Seconds(), float64(inTheEnd)/1e9, whole.Seconds(), cpu, peak, len(waits), waits[len(waits)/2], waits[len(waits)-1])
 		victim.Kill()
 		c.checkSameReports(victim, source)
 	}

@@ -272,3 +272,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [back-at-the-speed-of-the-line](2027-01-10-back-at-the-speed-of-the-line.md) | a member's return from a lost disk, and the new words of promises 19 and 20 |
 | [a-small-hospitals-report](2027-01-10-a-small-hospitals-report.md) | what a report costs on a wide panel beside its arithmetic, what was cut, and what is left |
 | [a-starved-member](2027-01-10-a-starved-member.md) | why a wide burst collapsed, and why three members stand by and no committee checks inference |
+| [the-centred-rounds-proofs](2027-01-10-the-centred-rounds-proofs.md) | why no finalist is proved twice, what a hospital keeps between the steps, how withdrawals are proved, and τ on real nodes |

@@ -171,7 +171,7 @@ func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) 
 	var checked *Receipt
 	r.Reports = nil
 	err := e.complete(e.ctx, wire.Encode(r), e.id, func(context.Context, *outline) ([][]byte, error) { return e.sealedReports() }, func(whole []byte) (err error) {
-		checked, err = e.verify(whole, e.id, roster, false)
+		checked, err = e.verify(whole, &wire.ReceiptRequest{Submission: e.id, WithoutInference: e.pieces.WithoutInference}, roster)
 		return err
 	})
 	if err != nil {

@@ -81,10 +81,10 @@ func (c *Client) receipt(ctx context.Context, request *wire.ReceiptRequest, repo
 		outlineGetter(request),
 		func(blob *wire.Blob) (checked *Receipt, _ error) {
 			if request.Short {
-				return c.verify(blob.Data, id, roster, true)
+				return c.verify(blob.Data, request, roster)
 			}
 			err := c.complete(ctx, blob.Data, id, reports, func(whole []byte) (err error) {
-				checked, err = c.verify(whole, id, roster, false)
+				checked, err = c.verify(whole, request, roster)
 				return err
 			})
 			if err == errNotHeld {
@@ -104,15 +104,21 @@ func (c *Client) receipt(ctx context.Context, request *wire.ReceiptRequest, repo
 	return fetched, nil
 }
 
-// verify checks the receipt of a submission, which must be signed by the roster of this epoch or a later one.
-func (c *Client) verify(data, id []byte, roster uint32, short bool) (*Receipt, error) {
-	began := time.Now()
-	proved, err := c.receipts.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
+// verify checks that a receipt is the one that was asked for. It must be signed by the roster of this epoch or a later one.
+func (c *Client) verify(data []byte, asked *wire.ReceiptRequest, roster uint32) (*Receipt, error) {
+	began, options := time.Now(), receipt.Options{AllowShort: asked.Short}
+	if !asked.WithoutInference { // or a model that has been held since would make every honest answer false
+		options.FindModel = c.HeldModel
+	}
+	proved, err := c.receipts.VerifyStream(bytes.NewReader(data), options)
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(proved.ID, id) {
+	if !bytes.Equal(proved.ID, asked.Submission) {
 		return nil, errAnotherReceipt
+	}
+	if proved.WithoutInference && !asked.WithoutInference && !asked.Short {
+		return nil, receipt.ErrWithoutInference
 	}
 	if proved.Roster < roster {
 		return nil, errors.New("the receipt is signed by members who have handed over")

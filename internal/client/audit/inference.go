@@ -32,9 +32,13 @@ func (a *auditor) modelOf(t *wire.Tally) []byte {
 
 // inferenceClaim says whose word the proofs of inference rest on, if there are any.
 func (a *auditor) inferenceClaim(published []*wire.Tally) string {
-	proved, held := 0, 0
+	proved, held, external, claim := 0, 0, 0, ""
 	for _, t := range published {
 		if t.Proof == nil || t.Step != nil {
+			continue
+		}
+		if a.record.challenges[submissionOf(t).Challenge].GetSpec().GetExternalModel() != nil {
+			external++
 			continue
 		}
 		proved++
@@ -42,10 +46,13 @@ func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 			held++
 		}
 	}
-	if proved == 0 {
-		return ""
+	if external > 0 {
+		claim = fmt.Sprintf("; running the model is not proved for %d, since the hospitals did that themselves", external)
 	}
-	return fmt.Sprintf("; inference is proved for %d, of which this audit had the models to check %d, and a quorum vouched for the rest", proved, held)
+	if proved == 0 {
+		return claim
+	}
+	return claim + fmt.Sprintf("; inference is proved for %d, of which this audit had the models to check %d, and a quorum vouched for the rest", proved, held)
 }
 
 // checkInference checks a report's proof of inference, or returns errNoModel.

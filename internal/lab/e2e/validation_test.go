@@ -149,7 +149,13 @@ func TestTheGuideToAValidation(t *testing.T) {
 	if !strings.Contains(read("bare/report.html"), "which this receipt leaves out") || !strings.Contains(read("paper/report.html"), "enrolled was checked here") {
 		t.Error("a report does not say whether the proofs of the enrolled risks were checked")
 	}
-	p.shell("tallyboard audit" + trust)
+	if said := strings.Join(strings.Fields(p.shell("tallyboard audit"+trust)), " "); strings.Contains(said, "inference is proved") || !strings.Contains(said, "running the model is not proved for 1") {
+		t.Errorf("the audit says: %s", said)
+	}
+	if strings.Contains(read("paper/report.html"), "signed the model") {
+		t.Error("the report gives a hash that would pass for the model's")
+	}
+	p.isRefused("tallyboard verify study.receipt --model model.onnx"+trust, "proves nothing about any model's file Check the receipt again without a model")
 
 	forged := []byte(read("study.receipt"))
 	forged[len(forged)/2] ^= 1

@@ -13,6 +13,8 @@ var ErrShort = errors.New("this is a short receipt, without the hospitals' proof
 // ErrWithoutInference is the cause of one for a receipt that was fetched without its model, and is checked with it.
 var ErrWithoutInference = errors.New("this receipt leaves out the proofs of inference, so they cannot be checked with the model")
 
+var errExternalModel = errors.New("its hospitals ran the model themselves, so the receipt proves nothing about any model's file")
+
 // IsOtherModel reports whether the model's file that was given is not the one that the receipt is about.
 func (f *Failure) IsOtherModel() bool { return errors.Is(f, proving.ErrOtherModel) || f.Step == "file" }
 
@@ -26,6 +28,8 @@ func (f *Failure) Advice() string {
 		return `Fetch the full one with "tallyboard receipt", or to take the members' word for those proofs, give --allow-short.`
 	case errors.Is(f, ErrWithoutInference):
 		return `Fetch it again with "tallyboard receipt --model FILE", or to take the members' word for those proofs, leave the model out.`
+	case errors.Is(f, errExternalModel):
+		return "Check the receipt again without a model. Do not rely on the receipt for this file."
 	case f.Step == "file":
 		return `Give the ONNX file that "tallyboard train" saved with this receipt, or leave the model out. Do not rely on the receipt for this file.`
 	case errors.Is(f, proving.ErrOtherPair):

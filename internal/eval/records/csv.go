@@ -65,7 +65,7 @@ func readRows(file io.ReaderAt, b *builder, names []string, find func(header []s
 				malformed.Err = fmt.Errorf("%w: it has %d, and the header has %d", malformed.Err, len(cells), len(header))
 			}
 			if ragged && rows == 1 && len(cells) == len(header)+1 {
-				malformed.Err = fmt.Errorf("%w; if the first is a row's name, as R's write.table gives, save it with row.names = FALSE", malformed.Err)
+				malformed.Err = fmt.Errorf("%w; if a number has a decimal comma, write a point; if the first is a row's name, as R's write.table gives, save it with row.names = FALSE", malformed.Err)
 			}
 			return 0, errors.Join(b.bad.Err(), &RowError{Row: rows, Line: malformed.StartLine, Err: malformed.Err})
 		}

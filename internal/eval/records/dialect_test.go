@@ -75,6 +75,7 @@ func TestAnAmbiguousFileIsRefusedWithItsCause(t *testing.T) {
 		"\x1f\x8b\x08\x00":                   "gzip",
 		"PAR1\x15\x00":                       "Parquet",
 		replaced("\n1", "\n1,1"):             "row.names = FALSE",
+		replaced("\n1", "\n0,1"):             "decimal comma",
 		replaced("heart rate", "heart.rate"): `if that is the column "heart.rate", rename it`,
 		replaced("died", "died,note", "yes", `yes,"`, "no", `no,"`): "row 1 (line 2): a cell begins with a quotation mark",
 		replaced("yes", "maybe", "no", "no,"):                       "it has 5, and the header has 4",

@@ -38,6 +38,8 @@ func Mismatches(set, sample *Set) (found []Mismatch) {
 		case len(own) < fewestCompared || len(public) < fewestCompared || !isMeasure:
 		case own[0] == own[len(own)-1] && isTable && isUncommon(own[0], public):
 			reason = fmt.Sprintf("is %g throughout, as if that stood for a missing value", own[0])
+		case isTable && areFlagsForRisks(own, public):
+			reason = "is only ever 0 or 1, where the public sample lies between those, as if it held decisions in place of risks"
 		default:
 			reason = otherUnit(own, public)
 		}
@@ -63,6 +65,14 @@ func (s *Set) sortedColumn(column int) (values []float32) {
 func isUncommon(value float32, values []float32) bool {
 	others := slices.DeleteFunc(slices.Clone(values), func(other float32) bool { return other == value })
 	return 2*len(others) > len(values)
+}
+
+// areFlagsForRisks reports whether our values are all 0 or 1, while the sample's keep to that range and are mostly inside it.
+func areFlagsForRisks(own, public []float32) bool {
+	inner := func(values []float32) int {
+		return len(slices.DeleteFunc(slices.Clone(values), func(value float32) bool { return value == 0 || value == 1 }))
+	}
+	return public[0] >= 0 && public[len(public)-1] <= 1 && inner(own) == 0 && 2*inner(public) > len(public)
 }
 
 // otherUnit is "" unless the median is beyond all but a hundredth of the sample, and a unit's ratio from the sample's median.

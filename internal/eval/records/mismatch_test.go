@@ -31,6 +31,7 @@ func TestOnlyAnEmptyColumnOrAnotherUnitIsAMismatch(t *testing.T) {
 		}
 		return set
 	}
+	flags := func() float64 { return float64(random.IntN(2)) }
 	kilograms, sex := normal(78, 16), func() float64 { return float64(1 + random.IntN(2)) }
 	for name, c := range map[string]struct {
 		site, sample func() float64
@@ -45,6 +46,9 @@ func TestOnlyAnEmptyColumnOrAnotherUnitIsAMismatch(t *testing.T) {
 		"empty, with no sample":        {always(math.NaN()), nil, "is empty"},
 		"zeros":                        {always(0), kilograms, "0 throughout"},
 		"filled with the mean":         {always(78), kilograms, "78 throughout"},
+		"decisions for risks":          {flags, random.Float64, "in place of risks"},
+		"a share that is mostly 0":     {flags, mostly(0, random.Float64), ""},
+		"a low count":                  {flags, func() float64 { return float64(random.IntN(5)) }, ""},
 		"heavier patients":             {normal(105, 20), kilograms, ""},
 		"rounded":                      {func() float64 { return math.Round(kilograms()/5) * 5 }, kilograms, ""},
 		"later years":                  {normal(2026, 1), normal(2015, 1), ""},

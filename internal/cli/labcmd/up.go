@@ -138,11 +138,11 @@ type running struct {
 }
 
 type sampleFiles struct {
-	Name    string   `json:"name"`
-	Sample  string   `json:"sample,omitempty"`
-	Models  []string `json:"models,omitempty"`
-	Job     string   `json:"training_job,omitempty"`
-	noBoard bool
+	Name   string   `json:"name"`
+	Sample string   `json:"sample,omitempty"`
+	Models []string `json:"models,omitempty"`
+	Job    string   `json:"training_job,omitempty"`
+	terms  *wire.ChallengeSpec
 }
 
 type process struct {
@@ -166,7 +166,7 @@ func runningOf(c *local.Consortium) *running {
 	byClasses := func(a, b *wire.ChallengeSpec) int { return len(a.Targets[0].Classes) - len(b.Targets[0].Classes) }
 	for _, spec := range slices.SortedStableFunc(slices.Values(c.Challenges), byClasses) {
 		sample, models := c.Samples(spec.Name)
-		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name), spec.NoBoard})
+		r.Challenges = append(r.Challenges, sampleFiles{spec.Name, sample, models, c.SampleJob(spec.Name), spec})
 	}
 	return r
 }
@@ -198,7 +198,9 @@ func (r *running) write(w io.Writer) {
 		"verify first.receipt --model " + model,
 		"leaderboard",
 	}
-	if first.noBoard {
+	if first.terms.ExternalModel != nil {
+		commands = append(commands[:2], "submit --wait --receipt study.receipt", "report study.receipt --out paper")
+	} else if first.terms.NoBoard {
 		commands = append(commands[:3], "submit "+model, "final wait")
 	}
 	if first.Job != "" {

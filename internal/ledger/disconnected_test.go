@@ -80,3 +80,17 @@ func TestAScoreThatCannotPassOverDisconnectedHospitalsGoesOnceTheyAreAbsent(t *t
 		t.Errorf("it was saved at %v, and its seal is %v", t1.Saved, t1.Seal.GetAt())
 	}
 }
+
+func TestOneHospitalThatDisconnectsForEveryScoreCostsOneSplit(t *testing.T) {
+	s := newStage(60, nil)
+	for range 15 {
+		number := s.save("ada")
+		s.disconnect(s.Quorum(), 7)
+		s.report(number, firstSeats(60, 7)...)
+		s.Accept(s.Working(lt.HospitalName(7)))
+		panel := lt.Must(s.View().Panel(form.TestPanel("sepsis")))
+		if cohort := s.Tally(number).GetSeal().GetCohort(); len(cohort) < 55 || len(panel.Cells) > 2 {
+			t.Fatalf("score %d covers %d hospitals, and leaves %d cells", number, len(cohort), len(panel.Cells))
+		}
+	}
+}

@@ -75,13 +75,7 @@ func ReadConfig(path string) (*Config, error) {
 	if err := c.MemoryMiB.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	config.Resolve(path, &c.Key, &c.Trust, &c.Data)
-	if c.Archive != "" {
-		config.Resolve(path, &c.Archive)
-	}
-	if c.Witness != "" {
-		config.Resolve(path, &c.Witness)
-	}
+	config.Resolve(path, &c.Key, &c.Trust, &c.Data, &c.Archive, &c.Witness)
 	if c.Web.Certificate != "" && c.Web.Key != "" {
 		config.Resolve(path, &c.Web.Certificate, &c.Web.Key)
 	}

@@ -60,11 +60,7 @@ func Load() (*File, error) {
 		return nil, fmt.Errorf("reading the profiles: %w", err)
 	}
 	for _, p := range f.Profiles {
-		for _, path := range []*string{&p.Trust, &p.Key} {
-			if *path != "" {
-				config.Resolve(f.Path, path)
-			}
-		}
+		config.Resolve(f.Path, &p.Trust, &p.Key)
 	}
 	return f, nil
 }

@@ -164,11 +164,7 @@ func ReadFile(path string) (*File, error) {
 	if err := config.Read(path, f); err != nil {
 		return nil, fmt.Errorf(`%w ("tallyboard challenge template" shows every setting)`, err)
 	}
-	for _, other := range []*string{&f.Organiser, &f.Sample} {
-		if *other != "" {
-			config.Resolve(path, other)
-		}
-	}
+	config.Resolve(path, &f.Organiser, &f.Sample)
 	return f, nil
 }
 

@@ -85,9 +85,7 @@ func Read(path string) (*File, error) {
 			*setting = 0
 		}
 	}
-	if f.ScaleLike != "" {
-		config.Resolve(path, &f.ScaleLike)
-	}
+	config.Resolve(path, &f.ScaleLike)
 	return f, nil
 }
 

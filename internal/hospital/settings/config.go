@@ -131,19 +131,10 @@ func (r *Rereader) Read(path string) (*Config, error) {
 	if err := cfg.readWritten(string(text)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
-	if cfg.Witness != "" {
-		config.Resolve(path, &cfg.Witness)
-	}
-	if cfg.Withdrawn != "" {
-		config.Resolve(path, &cfg.Withdrawn)
-	}
+	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data, &cfg.Witness, &cfg.Withdrawn)
 	for i := range cfg.Challenges {
-		for _, records := range []*string{&cfg.Challenges[i].Records, &cfg.Challenges[i].FinalRecords, &cfg.Challenges[i].Training.Records} {
-			if *records != "" {
-				config.Resolve(path, records)
-			}
-		}
+		c := &cfg.Challenges[i]
+		config.Resolve(path, &c.Records, &c.FinalRecords, &c.Training.Records)
 	}
 	r.text, r.last = string(text), cfg
 	return cfg, nil

@@ -41,9 +41,10 @@ func Decode(path, text string, settings any) error {
 }
 
 // Resolve makes each of the paths, which came from the file at path, relative to that file's folder.
+// One that was left out stays empty.
 func Resolve(path string, paths ...*string) {
 	for _, p := range paths {
-		if !filepath.IsAbs(*p) {
+		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}
 	}

@@ -19,16 +19,10 @@ func (a *app) memberBackup() *cobra.Command {
 machine, as its user. The copy is read back in full. It has the archive's evidence, but not the key or the settings.
 
 To restore it, stop the member, and put a copy of FOLDER in the place of its data folder.`
-	config := cli.ConfigFlag(cmd, "member")
 	withoutArchive := cmd.Flags().Bool("without-archive", false, "leave out the archive's evidence, which you copy yourself; the backup then counts as incomplete")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	return withConfig(cmd, func(cfg *member.Config, args []string) error {
 		return a.printBackup(member.Backup(cmd.Context(), cfg, args[0], *withoutArchive))
-	}
-	return cmd
+	})
 }
 
 func (a *app) memberCheckBackup() *cobra.Command {

@@ -93,16 +93,11 @@ func (a *app) memberMarkArchive() *cobra.Command {
 	cmd := &cobra.Command{Use: "mark-archive", Short: "Let a member use the storage that is now at its archive's folder", Args: cobra.NoArgs}
 	cmd.Long = `Let a member use the storage that is now at its archive's folder. A member moves evidence only to storage that
 has this mark, since a mount point whose storage is away looks like any other folder.`
-	config := cli.ConfigFlag(cmd, "member")
 	// This lets an archive be a folder that is not a mount point. The gain was not measured. It is off because a bare mount point looks the same, and a
 	// later mount would hide the evidence that had moved there. Give it only if nothing will be mounted over the folder. See
 	// journal/bugs/L60-first-start-unmounted.md.
 	plain := cmd.Flags().Bool("plain-folder", false, "the archive is not itself a mount point, and nothing will be mounted over it")
-	cmd.RunE = func(*cobra.Command, []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	return withConfig(cmd, func(cfg *member.Config, _ []string) error {
 		key, err := identity.ReadKey(cfg.Key)
 		if err != nil {
 			return err
@@ -112,22 +107,16 @@ has this mark, since a mount point whose storage is away looks like any other fo
 		}
 		a.Note("marked %s; the member moves evidence there within ten minutes", cfg.Archive)
 		return nil
-	}
-	return cmd
+	})
 }
 
 func (a *app) memberRun() *cobra.Command {
 	cmd := &cobra.Command{Use: "run", Short: "Run a member until it is interrupted", Args: cobra.NoArgs}
-	config, log := cli.ConfigFlag(cmd, "member"), a.LogFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	log := a.LogFlag(cmd)
+	return withConfig(cmd, func(cfg *member.Config, _ []string) error {
 		member.FitProcess(cfg)
 		return cli.UnlessInterrupted(cmd, member.Run(cmd.Context(), cfg, log()))
-	}
-	return cmd
+	})
 }
 
 func (a *app) admitHospitals() *cobra.Command {
@@ -203,19 +192,27 @@ func (a *app) approving(cmd *cobra.Command, outcome string, motions func(context
 	})
 }
 
-// asMember makes cmd connect with the key of the member in the settings.
-func (a *app) asMember(cmd *cobra.Command, run func(ctx context.Context, c *cli.Connection, cfg *member.Config, args []string) error) *cobra.Command {
-	config, r := cli.ConfigFlag(cmd, "member"), new(cli.Remote)
-	r.TimeoutFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+// withConfig makes cmd read the member's settings, and then call run.
+func withConfig(cmd *cobra.Command, run func(cfg *member.Config, args []string) error) *cobra.Command {
+	config := cli.ConfigFlag(cmd, "member")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err := member.ReadConfig(*config)
 		if err != nil {
 			return err
 		}
-		r.TrustFile, r.KeyFile, r.Routes = cfg.Trust, cfg.Key, cfg.Routes
-		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error { return run(ctx, c, cfg, args) })
+		return run(cfg, args)
 	}
 	return cmd
+}
+
+// asMember makes cmd connect with the key of the member in the settings.
+func (a *app) asMember(cmd *cobra.Command, run func(ctx context.Context, c *cli.Connection, cfg *member.Config, args []string) error) *cobra.Command {
+	r := new(cli.Remote)
+	r.TimeoutFlag(cmd)
+	return withConfig(cmd, func(cfg *member.Config, args []string) error {
+		r.TrustFile, r.KeyFile, r.Routes = cfg.Trust, cfg.Key, cfg.Routes
+		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error { return run(ctx, c, cfg, args) })
+	})
 }
 
 func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*approval, outcome string, withdraw bool) error {
@@ -306,12 +303,7 @@ func checkStillAdmitted(ctx context.Context, c *cli.Connection, motion *wire.Mot
 
 func (a *app) doctorMember() *cobra.Command {
 	cmd := &cobra.Command{Use: "member", Short: "Check a member's machine", Args: cobra.NoArgs}
-	config := cli.ConfigFlag(cmd, "member")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	return withConfig(cmd, func(cfg *member.Config, _ []string) error {
 		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes, cfg.Data)
 		if err != nil {
 			return err
@@ -325,6 +317,5 @@ func (a *app) doctorMember() *cobra.Command {
 			doctor.Reachability(replies), doctor.Recovery(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes, consensus.Probe),
 			doctor.Line(cmd.Context(), replies, cfg.Routes, self, doctor.MemberLine),
 		})
-	}
-	return cmd
+	})
 }

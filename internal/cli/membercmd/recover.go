@@ -51,15 +51,11 @@ folder or on an empty one. They fetch the newest ledger that any of them holds.
 
 Without --sign, this only shows the plan: where the ledger would go on, who was not heard, and what could be lost.
 Once a quorum of operators has signed the same plan, the members start a new generation of the ledger by themselves.`
-	config, request := cli.ConfigFlag(cmd, "member"), new(wire.RecoverRequest)
+	request := new(wire.RecoverRequest)
 	cmd.Flags().StringSliceVar(&request.Without, "without", nil, "give up whatever only the members with these `NAMES` hold")
 	cmd.Flags().BoolVar(&request.NothingLost, "nothing-lost", false, "state that the ledger never went beyond the newest of these folders, as after a move")
 	cmd.Flags().StringVar(&request.Sign, "sign", "", "sign the plan with this `FINGERPRINT`")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
+	return withConfig(cmd, func(cfg *member.Config, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), recoverTimeout)
 		defer cancel()
 		status, err := member.Recover(ctx, cfg, request)
@@ -68,8 +64,7 @@ Once a quorum of operators has signed the same plan, the members start a new gen
 		}
 		p := planOf(status, request.Sign != "")
 		return a.Print(p, p.write)
-	}
-	return cmd
+	})
 }
 
 // A recoveryPlan is what an operator reads before signing.

@@ -156,11 +156,7 @@ func Assess(ctx context.Context, cfg *settings.Config) (exposures []*Exposure, _
 		return nil, err
 	}
 	defer r.site.Close()
-	listed, err := settings.Listings(cfg.Joined())
-	if err != nil {
-		return nil, err
-	}
-	standings, problems := r.survey(ctx, listed, false)
+	standings, problems := r.survey(ctx, r.listed, false)
 	for _, st := range standings {
 		if _, isUnaccepted := errors.AsType[unaccepted](st.problem); st.Path != "" && st.problem != nil && st.problem != errUnenrolled && st.problem != errRetired && !isUnaccepted {
 			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.Panel, st.problem))

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -57,10 +58,9 @@ func (r *registrar) pageOf(ctx context.Context, name string) (*Page, error) {
 	if page := r.pages[name]; page != nil {
 		return page, nil
 	}
-	listed, err := settings.Listings(r.command.Joined())
-	sets := slices.DeleteFunc(listed, func(l settings.Listing) bool { return l.Challenge != name || l.Retired })
+	sets := lists.Filter(r.listed, func(l settings.Listing) bool { return l.Challenge == name && !l.Retired })
 	if len(sets) == 0 {
-		return nil, err
+		return nil, nil
 	}
 	view, err := r.readUnjoined(ctx, name)
 	if err != nil {

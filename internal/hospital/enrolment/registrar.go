@@ -26,8 +26,9 @@ type registrar struct {
 	heavyBytes int // of the settings at the start
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
-	// A command has its settings, the fingerprints that its operator accepts, and the pages that it has written, by challenge.
+	// A command has its settings and the sets that they list, the fingerprints that its operator accepts, and the pages that it has written, by challenge.
 	command  *settings.Config
+	listed   []settings.Listing
 	accepted []string
 	pages    map[string]*Page
 	// tell is given the exposure of each set, before it is enrolled.
@@ -72,9 +73,9 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 	r := newRegistrar(s, m, cfg)
 	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
 	r.command, r.pages = cfg, map[string]*Page{}
-	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
+	r.listed, _ = settings.Listings(cfg.Joined()) // the site has checked them
 	r.draft = draft{withdrawn: withdrawn, replaces: cfg.WithdrawnReplaces}
-	if err := m.HeedSettings(listed); err != nil {
+	if err := m.HeedSettings(r.listed); err != nil {
 		s.Close()
 		return nil, err
 	}

@@ -17,11 +17,10 @@ func Rejoin(ctx context.Context, cfg *settings.Config, challenge string) (wasRet
 		return false, err
 	}
 	defer r.site.Close()
-	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
-	switch i := slices.IndexFunc(listed, func(l settings.Listing) bool { return l.Challenge == challenge }); {
+	switch i := slices.IndexFunc(r.listed, func(l settings.Listing) bool { return l.Challenge == challenge }); {
 	case i < 0:
 		return false, fmt.Errorf("the settings list no challenge named %q", challenge)
-	case listed[i].Retired:
+	case r.listed[i].Retired:
 		return false, fmt.Errorf("the settings say report = false for %s; take that line out first", challenge)
 	case !r.memory.IsChecked():
 		return false, errors.New("the node has yet to hold this data folder against the ledger, and might then retire the challenge again; start it, and run this again")
@@ -29,7 +28,7 @@ func Rejoin(ctx context.Context, cfg *settings.Config, challenge string) (wasRet
 	// The node may post beside this command, and so retire the challenge again by a memo that it had begun earlier.
 	// Once one of the command's has gone in, none of those can.
 	for isPosted := false; ; isPosted = true {
-		_, self, err := r.stand(ctx, listed)
+		_, self, err := r.stand(ctx, r.listed)
 		if err != nil {
 			return false, err
 		}

@@ -38,11 +38,7 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 		return nil, err
 	}
 	defer r.site.Close()
-	listed, err := settings.Listings(cfg.Joined())
-	if err != nil {
-		return nil, err
-	}
-	holdings, err := r.holdings(ctx, listed)
+	holdings, err := r.holdings(ctx, r.listed)
 	if err != nil {
 		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
 	}

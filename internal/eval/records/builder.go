@@ -184,10 +184,6 @@ func (b *builder) locate(wanted []column, header []string) ([]column, error) {
 	return append(wanted, b.sourceColumns(header)...), nil
 }
 
-// reserve makes room for the expected rows, so that the features are not copied
-// as they grow. A file may overstate its rows, so its size caps the room.
-func (b *builder) reserve(rows, fileBytes int64) { b.expect(rows, fileBytes) }
-
 // addCell takes the next cell of a column as text.
 func (b *builder) addCell(c *column, text string) error {
 	err := b.addTrimmed(c, strings.TrimSpace(text))

@@ -28,14 +28,7 @@ func (s *Set) Commitment(salt [32]byte) [32]byte {
 	hash := sha256.New()
 	hash.Write(buf)
 	for i := range s.Len() {
-		buf = buf[:0]
-		if s.Stored != nil {
-			buf = append(buf, s.Stored.enrolled[i][:]...)
-		} else {
-			for _, v := range s.Row(i) {
-				buf = appendFeature(buf, v)
-			}
-		}
+		buf = s.appendValues(buf[:0], i)
 		for t := 0; s.Labels != nil && t < len(s.Schema.Targets); t++ {
 			buf = appendCount(buf, s.Labels[i*len(s.Schema.Targets)+t])
 		}
@@ -87,6 +80,17 @@ func appendStrings(buf []byte, list []string) []byte {
 	buf = appendCount(buf, len(list))
 	for _, s := range list {
 		buf = appendString(buf, s)
+	}
+	return buf
+}
+
+// appendValues appends a record's features, or for one that is stored, the digest that stands for them.
+func (s *Set) appendValues(buf []byte, record int) []byte {
+	if s.Stored != nil {
+		return append(buf, s.Stored.enrolled[record][:]...)
+	}
+	for _, v := range s.Row(record) {
+		buf = appendFeature(buf, v)
 	}
 	return buf
 }

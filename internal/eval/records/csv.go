@@ -20,7 +20,7 @@ func readCSV(file *io.SectionReader, b *builder) error {
 	if _, err := io.Copy(&lines, io.NewSectionReader(file, 0, file.Size())); err != nil {
 		return err
 	}
-	b.reserve(int64(lines), file.Size())
+	b.expect(int64(lines), file.Size())
 
 	_, err := readRows(file, b, b.set.Schema.names(), b.columns)
 	return err

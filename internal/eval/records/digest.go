@@ -12,14 +12,7 @@ func (s *Set) Digest() [32]byte {
 		hash.Write(appendCount(buf[:0], label))
 	}
 	for i := 0; i < s.Len(); i += s.Len()/mostRecords + 1 {
-		if s.Stored != nil {
-			hash.Write(s.Stored.enrolled[i][:])
-			continue
-		}
-		buf = buf[:0]
-		for _, v := range s.Row(i) {
-			buf = appendFeature(buf, v)
-		}
+		buf = s.appendValues(buf[:0], i)
 		hash.Write(buf)
 	}
 	return [32]byte(hash.Sum(nil))

@@ -133,8 +133,7 @@ func readWholeArray(path string, rows int, b *builder) error {
 }
 
 func readFiles(paths []string, b *builder) error {
-	isArray := func(path string) bool { return strings.EqualFold(filepath.Ext(path), ".npy") }
-	w, err := b.newImageWriter(fileColumn, len(paths), !slices.ContainsFunc(paths, isArray))
+	w, err := b.newImageWriter(fileColumn, len(paths), !slices.ContainsFunc(paths, isArrayFile))
 	if err != nil {
 		return err
 	}
@@ -149,7 +148,7 @@ func readFiles(paths []string, b *builder) error {
 		decoders.SetLimit(decodersAtOnce)
 		for i, path := range some {
 			decoders.Go(func() error {
-				images[i], errs[i] = readImage(path, isArray(path), b.set.Schema)
+				images[i], errs[i] = readImage(path, b.set.Schema)
 				return nil
 			})
 		}
@@ -172,12 +171,12 @@ func readFiles(paths []string, b *builder) error {
 }
 
 // readImage never names the file in an error, since its name may be a patient's.
-func readImage(path string, isArray bool, schema Schema) (image, error) {
+func readImage(path string, schema Schema) (image, error) {
 	data, err := readBounded(path, 8*int64(schema.Width())+4<<20) // the widest values, and room for metadata
 	if err != nil {
 		return image{}, err
 	}
-	if !isArray {
+	if !isArrayFile(path) {
 		return decode(data, schema)
 	}
 	a, err := readHeader(bufio.NewReader(bytes.NewReader(data)), "in the file")

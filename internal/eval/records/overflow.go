@@ -13,7 +13,8 @@ type Overflow interface {
 // chunkValues is how many features go to an overflow or through a pipe at once.
 const chunkValues = 1 << 14
 
-// expect makes room for a table that claims so many rows. The heap gets no more than most values at first.
+// expect makes room for a table that claims so many rows, so that the features are not copied as they grow.
+// The heap gets no more than most values at first: a file may overstate its rows, so its size caps the room.
 func (b *builder) expect(rows, most int64) {
 	width := int64(b.set.Schema.Width())
 	values := max(0, min(rows, b.room/4/max(width, 1)+1)) * width

@@ -57,7 +57,7 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	if err != nil {
 		return err
 	}
-	b.reserve(table.NumRows(), file.Size())
+	b.expect(table.NumRows(), file.Size())
 	first := 1
 	for _, group := range table.RowGroups() {
 		if err := readRowGroup(group, first, cursors, b); err != nil {

@@ -108,11 +108,7 @@ func (s Schema) Width() int {
 	if !s.IsStored() || s.HasBundles() {
 		return len(s.Features)
 	}
-	width := 1
-	for _, side := range s.Shape {
-		width *= side
-	}
-	return width
+	return bundle.Values(s.Shape)
 }
 
 // Validate reports whether labelled records can be read with s.

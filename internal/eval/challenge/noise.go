@@ -114,29 +114,23 @@ func (n Noise) MarshalTOML() ([]byte, error) {
 		return []byte(strconv.Quote(noiseOff)), nil
 	}
 	text := fmt.Appendf(nil, "{ epsilon = %v", n.Epsilon)
-	if n.Delta != 0 {
-		text = fmt.Appendf(text, ", delta = %v", n.Delta)
-	}
+	text = appendGiven(text, "delta", n.Delta)
 	text = fmt.Appendf(text, ", teams = %d", n.Teams)
-	if n.ScoresPerTeam != 0 {
-		text = fmt.Appendf(text, ", scores_per_team = %d", n.ScoresPerTeam)
-	}
-	if n.FundPerTeam != 0 {
-		text = fmt.Appendf(text, ", fund_per_team = %d", n.FundPerTeam)
-	}
-	if n.Withdrawals != 0 {
-		text = fmt.Appendf(text, ", withdrawals = %d", n.Withdrawals)
-	}
-	if n.Uniform {
-		text = append(text, ", uniform = true"...)
-	}
-	if n.Leaves != 0 {
-		text = fmt.Appendf(text, ", leaves = %v", n.Leaves)
-	}
-	if n.Takes != 0 {
-		text = fmt.Appendf(text, ", takes = %v", n.Takes)
-	}
+	text = appendGiven(text, "scores_per_team", n.ScoresPerTeam)
+	text = appendGiven(text, "fund_per_team", n.FundPerTeam)
+	text = appendGiven(text, "withdrawals", n.Withdrawals)
+	text = appendGiven(text, "uniform", n.Uniform)
+	text = appendGiven(text, "leaves", n.Leaves)
+	text = appendGiven(text, "takes", n.Takes)
 	return append(text, " }"...), nil
+}
+
+// appendGiven adds a setting to an inline table, unless it is zero.
+func appendGiven[T comparable](text []byte, name string, value T) []byte {
+	if value == *new(T) {
+		return text
+	}
+	return fmt.Appendf(text, ", %s = %v", name, value)
 }
 
 // MarshalJSON writes "off" or an object.

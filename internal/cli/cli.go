@@ -78,7 +78,7 @@ func Main(parts ...func(*App)) int {
 	}
 	a.Note("tallyboard: %v", err)
 	if a.JSON && !a.Printed {
-		a.Print(a.failureOf(err), nil)
+		a.Print(a.FailureOf(err), nil)
 	}
 	if !a.Ran {
 		a.Note("Run %q for usage.", cmd.CommandPath()+" --help")
@@ -228,11 +228,7 @@ func (a *App) FailureOf(err error) *Failure {
 	if err == nil {
 		return nil
 	}
-	return new(a.failureOf(err))
-}
-
-func (a *App) failureOf(err error) Failure {
-	f := Failure{Error: err.Error()}
+	f := &Failure{Error: err.Error()}
 	switch reason := wire.ReasonOf(err); {
 	case errors.As(err, new(SetupError)):
 		f.Reason = "setup"

@@ -14,10 +14,7 @@ import (
 
 // Schema returns the columns that the challenge's records must have.
 func Schema(spec *wire.ChallengeSpec) records.Schema {
-	schema := records.Schema{Features: spec.Features, Targets: spec.Targets, Inputs: bundle.InputsOf(spec)}
-	for _, side := range spec.Shape {
-		schema.Shape = append(schema.Shape, int(side))
-	}
+	schema := records.Schema{Features: spec.Features, Targets: spec.Targets, Shape: bundle.Ints(spec.Shape), Inputs: bundle.InputsOf(spec)}
 	for _, c := range spec.Columns {
 		if schema.Columns == nil {
 			schema.Columns = map[string]records.Column{}

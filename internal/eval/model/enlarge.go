@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // The operators in this file make a tensor larger, by repeating, padding or interpolating it.
@@ -48,7 +50,7 @@ func pad(n *node) (value, error) {
 	if n.has(2) && (n.in[2].elem != in.elem || n.in[2].shape.elements() != 1) {
 		return value{}, errors.New("it must pad with one number, of its input's type")
 	}
-	listed := firstAxes(len(in.shape))
+	listed := lists.UpTo[int64](len(in.shape))
 	if n.has(3) {
 		n.since(18, "naming the axes to pad")
 		listed = n.knownList(3)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 func transpose(n *node) (value, error) {
@@ -12,7 +14,7 @@ func transpose(n *node) (value, error) {
 	out := slices.Clone(in.shape)
 	order := n.ints("perm")
 	if order == nil {
-		order = firstAxes(len(out))
+		order = lists.UpTo[int64](len(out))
 		slices.Reverse(order)
 	}
 	axes, err := n.axes(order, len(in.shape))
@@ -159,13 +161,6 @@ func slice(n *node) (value, error) {
 	return in.strided(out, first, strides), nil
 }
 
-func firstAxes(count int) (axes []int64) {
-	for axis := range int64(count) {
-		axes = append(axes, axis)
-	}
-	return axes
-}
-
 // sliceArguments reads attributes before opset 10, and inputs from then on.
 func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
 	if n.opset < 10 && len(n.in) == 1 {
@@ -180,7 +175,7 @@ func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
 	if n.has(3) {
 		axes = n.bounds(3)
 	} else if axes == nil {
-		axes = firstAxes(len(starts))
+		axes = lists.UpTo[int64](len(starts))
 	}
 	if n.has(4) {
 		return starts, ends, axes, n.bounds(4)

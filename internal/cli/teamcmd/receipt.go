@@ -74,7 +74,7 @@ func (a *app) receipt() *cobra.Command {
 		fetch := c.Receipt
 		if *short {
 			fetch = c.ShortReceipt
-		} else if *withInference || hasInference(c, cmp.Or(*out, fmt.Sprintf("%s-%d.receipt", status.Score.Challenge, status.Score.Tally))) {
+		} else if *withInference {
 			fetch = c.ReceiptWithInference
 		}
 		fetched, err := fetch(ctx, status.ID)
@@ -84,17 +84,6 @@ func (a *app) receipt() *cobra.Command {
 		return save(fetched)
 	})
 	return cmd
-}
-
-// hasInference reports whether a file is a receipt with its proofs of inference, which the one that replaces it must then have too.
-func hasInference(c *cli.Connection, path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{})
-	return err == nil && earlier.Score.InferenceProved && !earlier.WithoutInference
 }
 
 func modelFlag(cmd *cobra.Command) *string {
@@ -142,14 +131,20 @@ func (a *app) saveReceipt(c *cli.Connection, r *client.Receipt, named string) (*
 	if r.Short {
 		suffix = "short.receipt"
 	}
-	path, err := a.Save(cli.Output{
-		Named: named, Usual: fmt.Sprintf("%s-%d.%s", r.Challenge, r.Tally, suffix), Perm: 0o644, Write: durable.Bytes(r.Data),
-		IsSame: func(file io.Reader) bool {
-			earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
-			// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
-			return err == nil && bytes.Equal(earlier.ID, r.ID) && earlier.SealedMs == r.SealedMs && (earlier.WithoutInference || !r.WithoutInference)
-		},
-	})
+	usual, hasInference := fmt.Sprintf("%s-%d.%s", r.Challenge, r.Tally, suffix), false
+	isSame := func(file io.Reader) bool {
+		earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
+		hasInference = err == nil && !earlier.WithoutInference
+		// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
+		return err == nil && bytes.Equal(earlier.ID, r.ID) && earlier.SealedMs == r.SealedMs
+	}
+	// An earlier copy with its proofs of inference stays, or the model could no longer check that file.
+	if path := cmp.Or(named, usual); r.WithoutInference && !r.Short {
+		if earlier, err := os.ReadFile(path); err == nil && isSame(bytes.NewReader(earlier)) && hasInference {
+			return &savedReceipt{File: path, Proved: r.Proved}, nil
+		}
+	}
+	path, err := a.Save(cli.Output{Named: named, Usual: usual, Perm: 0o644, Write: durable.Bytes(r.Data), IsSame: isSame})
 	if err != nil {
 		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Tally)
 	}

@@ -54,7 +54,7 @@ func TestEachReaderIsSentWhatItCanCheck(t *testing.T) {
 	expect(1, "receipt --model FILE", "verify", "sepsis-1.receipt", "--model", model)
 	expect(0, "is in sepsis-1.receipt", "receipt", "1", "--with-inference")
 	whole := lt.Must(os.ReadFile(filepath.Join(c.Dir, "sepsis-1.receipt")))
-	expect(0, "is left as it is", "status", "1", "--wait")
+	expect(0, "is in sepsis-1.receipt", "status", "1", "--wait")
 	if !bytes.Equal(whole, lt.Must(os.ReadFile(filepath.Join(c.Dir, "sepsis-1.receipt")))) {
 		t.Error("a receipt with its proofs of inference was replaced by one without")
 	}

@@ -94,3 +94,23 @@ func TestOneHospitalThatDisconnectsForEveryScoreCostsOneSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestBriefRestartsSpendAtMostHalfOfTheSplits(t *testing.T) {
+	s, waited := newStage(60, nil), 0
+	for seat := range uint32(40) {
+		number := s.save([]string{"ada", "bob"}[seat%2])
+		s.disconnect(s.Quorum(), seat)
+		s.report(number, firstSeats(60, seat)...)
+		s.Accept(s.Working(lt.HospitalName(seat)))
+		if s.Tally(number).Seal == nil {
+			waited++
+			s.report(number, seat)
+		}
+		if cohort := s.Tally(number).GetSeal().GetCohort(); len(cohort) < 54 {
+			t.Fatalf("score %d covers %d hospitals", number, len(cohort))
+		}
+	}
+	if panel := lt.Must(s.View().Panel(form.TestPanel("sepsis"))); len(panel.Cells) > 1+(60/5-1)/2 || waited == 0 || waited == 40 {
+		t.Errorf("they have left %d cells, and %d scores waited", len(panel.Cells), waited)
+	}
+}

@@ -530,12 +530,12 @@ def no_answer_without_a_quorum(h):
 
 
 def time_for_queue(h: History) -> float:
-    """A minute, or for more scores than any minute has had, the queue at the last fault's end over the spare capacity."""
+    """A minute, or for more than 100 scores and than any minute has had, the queue at the last fault's end over the spare capacity."""
     waits = {tally: (c["sent"], h.published(h.last_scores[tally])) for c in reversed(h.confirmed) if (tally := c["answer"]["tally"]) in h.last_scores}.values()
     scored = sorted(done for _, done in waits)
     most = max((bisect.bisect_left(scored, at + 60) - first for first, at in enumerate(scored)), default=0)
     queue, arrivals = sum(sent <= h.faults_over < done for sent, done in waits), sum(h.faults_over < sent < h.faults_over + 60 for sent, _ in waits)
-    return 60 if queue <= most else 60 * queue / max(0.7 * most - arrivals, most / 2)
+    return 60 if queue <= max(most, 100) else 60 * queue / max(0.7 * most - arrivals, most / 2)
 
 
 @promise("20", "Nothing is pending 60 s after the last fault, or for longer than a long queue takes at the spare capacity.")

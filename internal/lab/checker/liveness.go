@@ -136,6 +136,9 @@ func (q *inquiry) findStandstill(p Promise, what string, waits, good []span, lim
 	}
 }
 
+// longQueue is the most scores that must always be done within a minute of the last fault.
+const longQueue = 100
+
 // A scoring is one submission, from when it was first sent until it was done with.
 type scoring struct {
 	*Call
@@ -162,7 +165,8 @@ func (q *inquiry) timeForQueue(all []scoring, calm time.Time) time.Duration {
 		end, _ := slices.BinarySearchFunc(scored, from.Add(time.Minute), time.Time.Compare)
 		most = max(most, float64(end-first))
 	}
-	if most == 0 || queue <= most { // a queue that it has shown it can score in a minute gets no longer
+	// A queue that it has shown it can score in a minute gets no longer. Nor does a short one: the best minute of a light load says nothing of the capacity.
+	if most == 0 || queue <= max(most, longQueue) {
 		return backlogLimit
 	}
 	return max(backlogLimit, time.Duration(queue/max(0.7*most-arrivals, most/2)*float64(time.Minute)))

@@ -24,7 +24,8 @@ type scene struct {
 	panel   *Panel
 	// rescoringDelay is how many seconds the last second scores are late.
 	rescoringDelay uint64
-	checkers       int // how many vouch for each report, unless a quorum does
+	checkers       int    // how many vouch for each report, unless a quorum does
+	otherTeam      string // who submits, once one quota is not enough
 }
 
 const sceneLength = 200
@@ -74,6 +75,7 @@ func (s *scene) queue(length, apart uint64) {
 	s.fault("m0", workload.Kill, 12, 20)
 	s.fault("m1", workload.Cut, 12, 20)
 	for n := range length {
+		s.otherTeam = fmt.Sprint("team-", n)
 		s.score(10, 21+(n+1)*apart, 22+(n+1)*apart, everyone)
 	}
 }
@@ -139,7 +141,7 @@ func (s *scene) score(saved, sealed, published uint64, cohort group) *wire.Tally
 	number := uint64(len(s.Ledger.Tallies) + 1)
 	submission := &wire.Submission{Challenge: s.panel.Spec.Name, Model: fmt.Append(nil, number), Day: uint32(day(s.Start))}
 	t := &wire.Tally{
-		Number: number, Id: submissionID(s.Consortium, s.team.Public(), submission), Panel: s.panel.Name, Team: "team",
+		Number: number, Id: submissionID(s.Consortium, s.team.Public(), submission), Panel: s.panel.Name, Team: cmp.Or(s.otherTeam, "team"),
 		Submission: s.team.Sign(s.Consortium, submission), Saved: s.moment(saved), Proof: s.proof,
 		Seal:   &wire.Seal{At: s.moment(sealed), Cohort: cohort},
 		Result: &wire.Result{At: s.moment(published), Counts: []uint64{uint64(len(cohort))}},

@@ -31,13 +31,5 @@ func Confine(growthBytes uint64) error {
 	return lockDown(Probe(), rule{call: unix.SYS_GETRANDOM}, rule{call: unix.SYS_EPOLL_CTL}, rule{unix.SYS_FCNTL, []condition{{1, 1<<32 - 1, unix.F_GETFL}}})
 }
 
-// SendDescriptor sends a file with a message of one byte.
-func SendDescriptor(socket, file *os.File, message byte) error {
-	return sendDescriptor(socket, file, message)
-}
-
-// SocketPair returns two connected sockets, of which only ours waits in Go's poller.
-func SocketPair(kind int) (ours, theirs *os.File, err error) { return socketPair(kind) }
-
 // File returns the file that has the features, which cannot be written through it.
 func (f *Features) File() *os.File { return f.file }

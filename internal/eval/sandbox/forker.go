@@ -40,7 +40,7 @@ type forker struct {
 // startForker returns without waiting for it to be ready. It is killed when ctx ends,
 // and counts in running until it has been reaped.
 func startForker(ctx context.Context, running *sync.WaitGroup, library string, support Support, trial []byte) (*forker, error) {
-	ours, theirs, err := socketPair(unix.SOCK_SEQPACKET)
+	ours, theirs, err := SocketPair(unix.SOCK_SEQPACKET)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func startForker(ctx context.Context, running *sync.WaitGroup, library string, s
 // fork makes a child whose socket to its parent is theirs.
 func (f *forker) fork(theirs *os.File, at priority) (*os.Process, error) {
 	f.control.SetDeadline(time.Now().Add(f.timeout))
-	if err := sendDescriptor(f.control, theirs, byte(at)); err != nil {
+	if err := SendDescriptor(f.control, theirs, byte(at)); err != nil {
 		return nil, err
 	}
 	var pid int32

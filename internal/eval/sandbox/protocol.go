@@ -80,7 +80,7 @@ func receiveRequest(parent *os.File) (*request, error) {
 }
 
 func sendFeatures(child *os.File, req *request, features *Features) error {
-	if err := sendDescriptor(child, features.file, 0); err != nil {
+	if err := SendDescriptor(child, features.file, 0); err != nil {
 		return err
 	}
 	return binary.Write(child, binary.LittleEndian, req.padding)
@@ -111,8 +111,8 @@ func receiveFeatures(parent *os.File, req *request) (source, error) {
 	return inMemory(asFloats(mapping), req.width()), nil
 }
 
-// sendDescriptor never has to wait, since the socket holds at most one small message.
-func sendDescriptor(socket, file *os.File, message byte) error {
+// SendDescriptor sends a file with a message of one byte. It never has to wait, since the socket holds at most one small message.
+func SendDescriptor(socket, file *os.File, message byte) error {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err

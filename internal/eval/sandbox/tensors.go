@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // tensors lends Go's memory to the runtime.
@@ -16,11 +17,7 @@ type tensors struct {
 }
 
 func lend[T onnxruntime.TensorData](to *tensors, data []T, shape ...int) {
-	sizes := make(onnxruntime.Shape, len(shape))
-	for i, size := range shape {
-		sizes[i] = int64(size)
-	}
-	lendShaped(to, data, sizes)
+	lendShaped(to, data, lists.Convert[int64](shape))
 }
 
 func lendShaped[T onnxruntime.TensorData](to *tensors, data []T, shape []int64) {

@@ -61,3 +61,4 @@ Handing the converter to the check as a function would take them off the count, 
 
 `deadcode` finds 17 functions that no program reaches, nearly all for tests or for work under way. A comparison of all functions by shape, whatever their names, found no pair that shares much over 20 lines.
 We read the command line and the pages only in part, `eval/records` only by its outline, and not the client, the links or the members' services.
+A later reading of the command line, `eval/{challenge,records,model,sandbox,trial}`, enrolment, the settings and the audit found only small repeats, of about 100 lines in all. The commands' reads of a hospital stay apart: inside the client's `lookUp`, an absent record would count as a member's refusal.

@@ -11,7 +11,7 @@ A file with 0 or 1 for each patient in the column of risks passed on default set
 Both values are on the scale, and the check for another unit passes a median of 0.
 
 ## Fix
-A column with only 0 and 1 is refused where the public sample keeps to that range and lies mostly inside it. `unusual_columns` overrules that, as it does the other mismatches.
+A column with only 0 and 1 is refused where the public sample keeps to that range and has its median inside it. `unusual_columns` overrules that, as it does the other mismatches.
 
 ## Tests
 `records.TestOnlyAnEmptyColumnOrAnotherUnitIsAMismatch`.

@@ -34,16 +34,14 @@ func (a *auditor) modelOf(t *wire.Tally) []byte {
 func (a *auditor) inferenceClaim(published []*wire.Tally) string {
 	proved, held, external, claim := 0, 0, 0, ""
 	for _, t := range published {
-		if t.Proof == nil || t.Step != nil {
-			continue
-		}
-		if a.record.challenges[submissionOf(t).Challenge].GetSpec().GetExternalModel() != nil {
+		switch {
+		case t.Proof == nil || t.Step != nil:
+		case a.record.challenges[submissionOf(t).Challenge].GetSpec().GetExternalModel() != nil:
 			external++
-			continue
-		}
-		proved++
-		if a.modelOf(t) != nil {
-			held++
+		case a.modelOf(t) != nil:
+			proved, held = proved+1, held+1
+		default:
+			proved++
 		}
 	}
 	if external > 0 {

@@ -67,12 +67,10 @@ func isUncommon(value float32, values []float32) bool {
 	return 2*len(others) > len(values)
 }
 
-// areFlagsForRisks reports whether our values are all 0 or 1, while the sample's keep to that range and are mostly inside it.
+// areFlagsForRisks reports whether our values are all 0 or 1, while the sample's keep to that range and have their median inside it.
 func areFlagsForRisks(own, public []float32) bool {
-	inner := func(values []float32) int {
-		return len(slices.DeleteFunc(slices.Clone(values), func(value float32) bool { return value == 0 || value == 1 }))
-	}
-	return public[0] >= 0 && public[len(public)-1] <= 1 && inner(own) == 0 && 2*inner(public) > len(public)
+	isInner := func(value float32) bool { return value != 0 && value != 1 }
+	return public[0] >= 0 && public[len(public)-1] <= 1 && !slices.ContainsFunc(own, isInner) && isInner(public[len(public)/2])
 }
 
 // otherUnit is "" unless the median is beyond all but a hundredth of the sample, and a unit's ratio from the sample's median.

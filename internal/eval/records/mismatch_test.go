@@ -47,7 +47,7 @@ func TestOnlyAnEmptyColumnOrAnotherUnitIsAMismatch(t *testing.T) {
 		"zeros":                        {always(0), kilograms, "0 throughout"},
 		"filled with the mean":         {always(78), kilograms, "78 throughout"},
 		"decisions for risks":          {flags, random.Float64, "in place of risks"},
-		"a share that is mostly 0":     {flags, mostly(0, random.Float64), ""},
+		"a share that is mostly 0":     {mostly(0, always(1)), mostly(0, random.Float64), ""},
 		"a low count":                  {flags, func() float64 { return float64(random.IntN(5)) }, ""},
 		"heavier patients":             {normal(105, 20), kilograms, ""},
 		"rounded":                      {func() float64 { return math.Round(kilograms()/5) * 5 }, kilograms, ""},
@@ -57,6 +57,7 @@ func TestOnlyAnEmptyColumnOrAnotherUnitIsAMismatch(t *testing.T) {
 		"a test that few patients get": {always(math.NaN()), mostly(math.NaN(), kilograms), ""},
 		"no sample":                    {normal(172, 35), nil, ""},
 	} {
+		*random = *rand.New(rand.NewPCG(1, 2)) // so that no draw depends on the map's order
 		for _, size := range []int{50, 2000} {
 			found := Mismatches(column(size, c.site), column(size, c.sample))
 			if (len(found) > 0) != (c.want != "") || (len(found) > 0 && !strings.Contains(found[0].Reason, c.want)) {

@@ -48,11 +48,7 @@ func find(numberOrID string, lookUp func(id []byte, number uint64) (*client.Stat
 	if err != nil {
 		return nil, fmt.Errorf("%.80q is not a submission; give the number or the id that \"tallyboard submit\" printed", numberOrID)
 	}
-	status, err := lookUp(nil, number)
-	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no submission %d; \"tallyboard status --key FILE\" lists a team's", number)
-	}
-	return status, err
+	return lookUp(nil, number)
 }
 
 // WarnOfWeakness says if so few members withstand no fault.

@@ -287,10 +287,12 @@ func aboutTally(number uint64) *wire.Query {
 
 func statusOfTally(v *ledger.View, number uint64) (*Status, error) {
 	t, err := v.Tally(number)
-	if err != nil {
+	switch {
+	case wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND:
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no submission %d; \"tallyboard status --key FILE\" lists a team's", number)
+	case err != nil:
 		return nil, err
-	}
-	if t.Job != nil {
+	case t.Job != nil:
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a round of the training job %x, and no submission", number, t.Job)
 	}
 	return statusOf(v, t)
@@ -314,7 +316,7 @@ func statusOfSubmission(v *ledger.View, id []byte) (*Status, error) {
 
 func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	if t.Step != nil {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a step of a centred round, and no submission", t.Number)
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, `number %d is a step of a centred round, and no submission; "tallyboard receipt %[1]d" checks it`, t.Number)
 	}
 	s, err := v.Status(t)
 	if err != nil {

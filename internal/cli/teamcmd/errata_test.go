@@ -21,7 +21,7 @@ func TestAnOlderScoreIsWrittenWithItsErrata(t *testing.T) {
 	b := board.New(spec, []*score.Score{s}, false)
 	for name, write := range map[string]func(io.Writer){
 		"the score": func(w io.Writer) { writeScore(w, s) },
-		"its board": func(w io.Writer) { writeLeaderboard(w, b) },
+		"its board": func(w io.Writer) { writeLeaderboard(w, b, "") },
 		"the CSV":   func(w io.Writer) { b.WriteCSV(w) },
 	} {
 		var text strings.Builder

@@ -126,7 +126,8 @@ Then check the receipt of each finalist, and of each step of any centred round, 
 		if err != nil {
 			return err
 		}
-		return a.Print(b, func(w io.Writer) { writeLeaderboard(w, b) })
+		const checked = "The receipt of each score, and of each step of any centred round, was checked here.\nThat hospitals ran a finalist's model rests on the members' word, since only its team has the model."
+		return a.Print(b, func(w io.Writer) { writeLeaderboard(w, b, checked) })
 	})
 	return cmd
 }

@@ -69,12 +69,14 @@ So are scores with no proof of inference, which come after all proved ones.`,
 			a.Printed = true
 			return b.WriteCSV(a.Stdout)
 		}
-		return a.Print(b, func(w io.Writer) { writeLeaderboard(w, b) })
+		return a.Print(b, func(w io.Writer) {
+			writeLeaderboard(w, b, `A quorum of members signed these scores. "tallyboard receipt SUBMISSION" checks the proofs behind one.`)
+		})
 	})
 	return cmd
 }
 
-func writeLeaderboard(w io.Writer, b *board.Board) {
+func writeLeaderboard(w io.Writer, b *board.Board, howChecked string) {
 	name := b.Challenge
 	if b.Final {
 		name = "The final of " + name
@@ -178,7 +180,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	if len(b.Replaced) > 0 {
 		fmt.Fprintf(w, "\n%d scores have been replaced by others of the same models. --json and --csv list them.\n", len(b.Replaced))
 	}
-	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")
+	fmt.Fprintln(w, "\n"+howChecked)
 	writeNotProved(w)
 }
 

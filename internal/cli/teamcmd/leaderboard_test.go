@@ -28,7 +28,7 @@ func TestALeaderboardSaysWhatEachRankedScoreLacks(t *testing.T) {
 		scores = append(scores, lt.Must(score.Of(spec, panel, row)))
 	}
 	var text strings.Builder
-	writeLeaderboard(&text, board.New(spec, scores, false).On(base))
+	writeLeaderboard(&text, board.New(spec, scores, false).On(base), "")
 	ranked, apart, _ := strings.Cut(text.String(), "Over 50 hospitals")
 	if !strings.Contains(ranked, "LACKS\tOTHER\tSUBMISSION") || !strings.Contains(ranked, "\t500\t0\t2\t") || strings.Count(ranked, "\t1 to 2\t") != 2 || !strings.Contains(apart, "not comparable") {
 		t.Error(text.String())

@@ -49,10 +49,10 @@ func DescribeRound(r *state.CentredRound) *CentredRound {
 	case !d.Ended:
 		d.Words = "members are decrypting the centred round's last step"
 	case form.IsSpare(last):
-		d.RankedWith, d.Words = "spare", "the centred round could not be finished over the whole cohort, so each finalist is ranked by a spare score, which has less noise than its own"
+		d.RankedWith, d.Words = "spare", "the ranking is final. The centred round could not be finished over the whole cohort, so each finalist is ranked by a spare score, which has less noise than its own"
 	default:
-		d.RankedWith, d.Words = "sums", fmt.Sprintf("%d finalists were kept for the centred round, and are ranked as the mean of that and of their own scores, each weighed by its precision; "+
-			"any other is ranked by its own score", len(last.Step.Finalists))
+		d.RankedWith, d.Words = "sums", fmt.Sprintf("the ranking is final. %d finalists were kept for the centred round, and are ranked as the mean of that and of their own scores, each weighed by its precision, "+
+			"which the receipt of step %d proves; any other is ranked by its own score", len(last.Step.Finalists), last.Number)
 	}
 	return d
 }

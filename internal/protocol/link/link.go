@@ -18,7 +18,9 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -50,8 +52,12 @@ type Link struct {
 	*http.Client
 	URL string
 
-	open func(ctx context.Context, procedure string, seen func() Seen) (*Stream, error)
-	seen func() Seen // nil unless Tell was called
+	// Streams take the route of calls, and are pinged once they have been quiet for so long.
+	dial      func(ctx context.Context, network, address string) (net.Conn, error)
+	proxy     func(*http.Request) (*url.URL, error)
+	streamTLS *tls.Config
+	quiet     time.Duration
+	seen      func() Seen // nil unless Tell was called
 }
 
 // Dial returns a link to member. A caller with no key of its own passes nil for self.
@@ -126,9 +132,8 @@ func dialTLS(config *tls.Config, address string, routes Routes, quiet time.Durat
 	}
 	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	l := &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}
-	l.open = upgrader{dial: transport.DialContext, proxy: transport.Proxy, tls: config.Clone(), url: l.URL, quiet: quiet}.open
-	return l, nil
+	client := &http.Client{Transport: transport, CheckRedirect: noRedirects}
+	return &Link{Client: client, URL: "https://" + address, dial: transport.DialContext, proxy: transport.Proxy, streamTLS: config.Clone(), quiet: quiet}, nil
 }
 
 // ReceiveWindow is how much a link takes in before anything reads it. It is large enough

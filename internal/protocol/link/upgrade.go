@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/url"
 	"os"
 	"sync"
 	"time"
@@ -27,22 +26,9 @@ const (
 // Open starts a stream to the member, which lasts until it is closed or ctx ends.
 // If the member turns the caller away, the error is like that of a call.
 func (l *Link) Open(ctx context.Context, procedure string) (*Stream, error) {
-	return l.open(ctx, procedure, l.seen)
-}
-
-// upgrader opens streams by the same route as a link's calls.
-type upgrader struct {
-	dial  func(ctx context.Context, network, address string) (net.Conn, error)
-	proxy func(*http.Request) (*url.URL, error)
-	tls   *tls.Config
-	url   string
-	quiet time.Duration
-}
-
-func (u upgrader) open(ctx context.Context, procedure string, seen func() Seen) (*Stream, error) {
 	opening, cancel := context.WithTimeout(ctx, 3*dialTimeout)
 	defer cancel()
-	s, err := u.upgrade(opening, procedure, seen)
+	s, err := l.upgrade(opening, procedure)
 	if err != nil {
 		return nil, err
 	}
@@ -60,40 +46,41 @@ func (u upgrader) open(ctx context.Context, procedure string, seen func() Seen) 
 	go func() {
 		stop := context.AfterFunc(ctx, func() { s.Close() })
 		defer stop()
-		s.watch(u.quiet)
+		s.watch(l.quiet)
 	}()
 	return s, nil
 }
 
-func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() Seen) (*Stream, error) {
+// upgrade takes the same route as the link's calls.
+func (l *Link) upgrade(ctx context.Context, procedure string) (*Stream, error) {
 	var (
 		cork = new(corked)
 		conn net.Conn
 	)
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
-			cork.Conn, err = u.dial(ctx, network, address)
+			cork.Conn, err = l.dial(ctx, network, address)
 			if err == nil {
 				resetOnClose(cork.Conn)
 			}
 			return cork, err
 		},
-		Proxy:                  u.proxy,
-		TLSClientConfig:        u.tls,
+		Proxy:                  l.proxy,
+		TLSClientConfig:        l.streamTLS,
 		TLSHandshakeTimeout:    dialTimeout,
 		MaxResponseHeaderBytes: maxErrorBytes,
 	}
 	defer transport.CloseIdleConnections()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.url+procedure, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.URL+procedure, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", streamProtocol)
 	var sender http.RoundTripper = transport
-	if seen != nil {
-		sender = telling{transport, seen}
+	if l.seen != nil {
+		sender = telling{transport, l.seen}
 	}
 	response, err := sender.RoundTrip(request)
 	if err != nil {

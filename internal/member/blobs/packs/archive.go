@@ -120,16 +120,13 @@ func (a *Archive) Copy(w io.Writer, name string, packID, hash Hash) (size int, _
 
 // Index returns the hashes of a pack's blobs, without reading the blobs.
 func (a *Archive) Index(name string, packID Hash) []Hash {
-	hashes, _ := patiently(a, func() (hashes []Hash, _ error) {
+	hashes, _ := patiently(a, func() ([]Hash, error) {
 		v, err := a.open(name)
 		if err != nil {
 			return nil, err
 		}
 		defer v.file.Close()
-		for _, e := range v.of(packID) {
-			hashes = append(hashes, e.Hash)
-		}
-		return hashes, nil
+		return v.union(packID, nil), nil
 	})
 	return hashes
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -77,12 +78,8 @@ func (s *Site) shortageIn(v *ledger.View) string {
 	if err != nil || s.hasJustStarted() {
 		return ""
 	}
-	up, quorum := 0, identity.Quorum(len(roster.Members))
-	for _, member := range roster.Members {
-		if s.stateOf(member, v.At().Height) == "up" {
-			up++
-		}
-	}
+	isUp := func(member *wire.Member) bool { return s.stateOf(member, v.At().Height) == "up" }
+	up, quorum := lists.Count(roster.Members, isUp), identity.Quorum(len(roster.Members))
 	if up >= quorum {
 		return ""
 	}

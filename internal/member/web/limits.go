@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // However many visitors come, they get this much of a member and no more. The rest is for scoring.
@@ -122,12 +123,7 @@ type confirmation struct {
 
 func (c *confirmer) isCurrent(ctx context.Context) bool {
 	joined := c.join()
-	select {
-	case <-joined.done:
-		return joined.err == nil
-	case <-ctx.Done():
-		return false
-	}
+	return wait.On(ctx, joined.done) && joined.err == nil
 }
 
 func (c *confirmer) join() *confirmation {

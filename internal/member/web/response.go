@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
 	"strconv"
@@ -77,9 +78,7 @@ func (r *response) savedAs(name string) *response {
 
 // bodyFor writes the header of the answer to a request, and returns what is to follow it unless that is a download.
 func (r *response) bodyFor(w http.ResponseWriter, request *http.Request) []byte {
-	for name, values := range r.header {
-		w.Header()[name] = values
-	}
+	maps.Copy(w.Header(), r.header)
 	if r.download != nil {
 		w.Header().Set("Content-Length", strconv.Itoa(r.download.Size()))
 		return nil

@@ -47,3 +47,8 @@ A client asks for the proofs only if it holds the model. `receipt` also asks if 
 
 Reports of one block begin with nine of the same twelve shares. One write to a pack now holds each once, before its frames. That needs no index, and damage there costs one write's reports at most.
 A blob for each toss would have needed hospitals to agree on the nine. References across writes would have needed a table for each open pack.
+
+## The whole receipt stays the default
+
+At first every client left the proofs out unless it held the model. That broke `receipt` followed by `verify --model`, which released guides show: four of our own tests and an example failed on it.
+It also took a guess at what the reader would hold later, and two bugs came of that. So a reader now asks for the smaller one, with `--without-inference`, and `audit` always does.

@@ -15,9 +15,7 @@ def check_score(score: tallyboard.Score, model: Any, pooled: pd.DataFrame, clien
     """Raises AssertionError unless the score is exact, over all records and in each subgroup. Says what it found."""
     challenge = client.challenge(score.challenge)
     file = tallyboard.to_onnx(model, challenge)
-    # A receipt has the proofs of inference only if it is fetched with the model.
-    whole = client.wait(score, model=file, receipt=f"{score.receipt}.whole", progress=None)
-    assert score.inference_proved and client.verify(whole.receipt, file).inference_checked
+    assert score.inference_proved and client.verify(score.receipt, file).inference_checked
     parts = list(zip([score, *score.subgroups.values()], [pooled, *subgroups(pooled)], strict=True))
     equal = all(equals_scikit_learn(result, model, records) for result, records in parts)
 

@@ -73,9 +73,6 @@ func newEarlyCheck(ctx context.Context, c *Client, id []byte, show func(*Receipt
 
 // hear takes each status of the submission, in order.
 func (e *earlyCheck) hear(status *Status) {
-	if !e.begun && e.seal == nil {
-		e.pieces.WithoutInference = status.InferenceDue && e.lacksModel(e.ctx, status)
-	}
 	if e.seal == nil && status.sealed != nil {
 		e.seal = status
 		close(e.sealed)
@@ -103,13 +100,13 @@ func (e *earlyCheck) finish() *Receipt {
 // run asks the near member at once, and if need be another after the seal. So a submission that waits in a long queue holds no call open.
 func (e *earlyCheck) run(saved *Status) {
 	m, roster := e.nearFirst()[0], e.Trust().Epoch()
-	r, err := e.askAhead(m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: saved.Height, WithoutInference: e.pieces.WithoutInference})
+	r, err := e.askAhead(m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: saved.Height})
 	if !wait.On(e.ctx, e.sealed) {
 		return
 	}
 	if err != nil && e.asking.Err() == nil {
 		m, roster = e.nearFirst()[0], e.Trust().Epoch()
-		r, err = e.getReceipt(e.asking, m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: e.seal.Height, WithoutInference: e.pieces.WithoutInference})
+		r, err = e.getReceipt(e.asking, m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: e.seal.Height})
 	}
 	if err == nil {
 		e.checkAndShow(m, r, roster)
@@ -171,7 +168,7 @@ func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) 
 	var checked *Receipt
 	r.Reports = nil
 	err := e.complete(e.ctx, wire.Encode(r), e.id, func(context.Context, *outline) ([][]byte, error) { return e.sealedReports() }, func(whole []byte) (err error) {
-		checked, err = e.verify(whole, &wire.ReceiptRequest{Submission: e.id, WithoutInference: e.pieces.WithoutInference}, roster)
+		checked, err = e.verify(whole, &wire.ReceiptRequest{Submission: e.id}, roster)
 		return err
 	})
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -24,21 +23,15 @@ type Receipt struct {
 	CheckTime time.Duration `json:"-"`
 }
 
-// Receipt returns the receipt of a published submission, with its proofs of inference only if the client holds the model.
+// Receipt returns the receipt of a published submission.
 // A score never changes, so the receipt may rest on a checkpoint older than the client's Height.
 func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
-	if c.holdsAnyModel() { // only the receipt's outline says whether that is this submission's
-		r, err := c.receipt(ctx, &wire.ReceiptRequest{Submission: id}, c.reportsIfHeld)
-		if err != errNotHeld {
-			return r, err
-		}
-	}
-	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id, WithoutInference: true}, c.sealedReports(true))
+	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id}, c.sealedReports(false))
 }
 
-// ReceiptWithInference is [Client.Receipt] for one that has those proofs in any case, for somebody else to check.
-func (c *Client) ReceiptWithInference(ctx context.Context, id []byte) (*Receipt, error) {
-	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id}, c.sealedReports(false))
+// ReceiptWithoutInference is [Client.Receipt] for a reader who will never have the model, and so could not check those proofs.
+func (c *Client) ReceiptWithoutInference(ctx context.Context, id []byte) (*Receipt, error) {
+	return c.receipt(ctx, &wire.ReceiptRequest{Submission: id, WithoutInference: true}, c.sealedReports(true))
 }
 
 // StepReceipt returns the receipt of a published step of a centred round. It refuses any other tally as not found.
@@ -47,7 +40,7 @@ func (c *Client) StepReceipt(ctx context.Context, number uint64) (*Receipt, erro
 	if t.GetStep() == nil || t.Result == nil {
 		return nil, cmp.Or[error](err, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is no published step of a centred round", number))
 	}
-	return c.ReceiptWithInference(ctx, t.Id)
+	return c.Receipt(ctx, t.Id)
 }
 
 // ShortReceipt is [Client.Receipt] for a short one, which takes the hospitals' proofs on the members' word.
@@ -64,15 +57,6 @@ func (c *Client) sealedReports(withoutInference bool) reportSource {
 	}
 }
 
-var errNotHeld = errors.New("the client does not hold this submission's model")
-
-func (c *Client) reportsIfHeld(ctx context.Context, o *outline) ([][]byte, error) {
-	if submission, err := form.SubmissionOf(o.tally); err == nil && o.tally.Proof != nil && c.HeldModel(o.spec, submission.Model) == nil {
-		return nil, errNotHeld
-	}
-	return c.sealedReports(false)(ctx, o)
-}
-
 // receipt asks for a receipt in outline and without its reports, unless it is a short one.
 func (c *Client) receipt(ctx context.Context, request *wire.ReceiptRequest, reports reportSource) (*Receipt, error) {
 	roster, id := c.Trust().Epoch(), request.Submission
@@ -87,14 +71,8 @@ func (c *Client) receipt(ctx context.Context, request *wire.ReceiptRequest, repo
 				checked, err = c.verify(whole, request, roster)
 				return err
 			})
-			if err == errNotHeld {
-				return nil, nil // which is no fault of the member's
-			}
 			return checked, err
 		})
-	if err == nil && fetched == nil {
-		return nil, errNotHeld
-	}
 	if err == nil {
 		err = c.witness(ctx, fetched.mark())
 	}
@@ -107,7 +85,7 @@ func (c *Client) receipt(ctx context.Context, request *wire.ReceiptRequest, repo
 // verify checks that a receipt is the one that was asked for. It must be signed by the roster of this epoch or a later one.
 func (c *Client) verify(data []byte, asked *wire.ReceiptRequest, roster uint32) (*Receipt, error) {
 	began, options := time.Now(), receipt.Options{AllowShort: asked.Short}
-	if !asked.WithoutInference { // or a model that has been held since would make every honest answer false
+	if !asked.WithoutInference { // or a model that is held would make every honest answer false
 		options.FindModel = c.HeldModel
 	}
 	proved, err := c.receipts.VerifyStream(bytes.NewReader(data), options)

@@ -82,7 +82,7 @@ func (c *Client) waitCentred(ctx context.Context, challenge string, progress fun
 			if step.Result == nil || checked[step.Number] {
 				continue
 			}
-			receipt, err := c.ReceiptWithInference(ctx, step.Id)
+			receipt, err := c.Receipt(ctx, step.Id)
 			if err == nil {
 				err = keep(receipt)
 			}

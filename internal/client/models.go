@@ -41,23 +41,6 @@ func (c *Client) HeldModel(spec *wire.ChallengeSpec, hash []byte) []byte {
 	return nil
 }
 
-func (c *Client) holdsAnyModel() bool {
-	for range c.models.Range {
-		return true
-	}
-	return false
-}
-
-// lacksModel reports whether [Client.HeldModel] is known to have none for a submission.
-func (c *Client) lacksModel(ctx context.Context, status *Status) bool {
-	hash, _ := hex.DecodeString(status.Model)
-	if _, held := c.models.Load(string(hash)); held || !c.holdsAnyModel() {
-		return !held
-	}
-	spec, err := c.anyTerms(ctx, status.Challenge)
-	return err == nil && c.HeldModel(spec, hash) == nil
-}
-
 // RequireKnownTerms refuses an integer model that does not say what it was made for, unless this very challenge has scored it.
 func (c *Client) RequireKnownTerms(ctx context.Context, m *prepare.Model) error {
 	if m.Doubt == nil {

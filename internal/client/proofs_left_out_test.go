@@ -37,7 +37,7 @@ func TestProofsOfInferenceComeToWhoeverNeedsThem(t *testing.T) {
 			}
 			return nil
 		}}
-		if must(hearingFirst(t, c, liar).ReceiptWithInference(ctx, saved.ID)).WithoutInference {
+		if must(hearingFirst(t, c, liar).Receipt(ctx, saved.ID)).WithoutInference {
 			t.Error("the receipt lacks what it takes to check them")
 		}
 	})

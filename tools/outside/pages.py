@@ -142,7 +142,7 @@ def checker_in_a_browser(c: Consortium, clients: Clients, rng: random.Random) ->
     c.serves_pages = True
     usual_start(c, clients, hospitals=5, teams=2)
     saved = [clients.submit(team, "noisy", clients.new_model("noisy", "linear")) for team in c.teams]
-    clients.call("receipt", "receipt", saved[0]["tally"], "--with-inference", "--out", "true.receipt", must_work="73")
+    clients.call("receipt", "receipt", saved[0]["tally"], "--out", "true.receipt", must_work="73")
     own, another = (clients.kept[clients.original(s)] for s in saved)
     c.run("consortium", "create", "hills", *[f"{m}/{m}.card" for m in c.members], "--out", "hills.json")
     c.run("checker", "--out", "checker.html")

@@ -3,7 +3,6 @@ package teamcmd
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -34,11 +33,12 @@ func (a *app) receipt() *cobra.Command {
 	// hospitals' proofs on the members' word. Give it where the full one is too large to fetch or pass on. See journal/2027-01-04-width.md for the
 	// design, and journal/2027-01-04-earlier-figures.md for the figures.
 	short := cmd.Flags().Bool("short", false, "fetch the short receipt, which proves the decryption and takes the hospitals' proofs on the members' word")
-	// Only a reader with the model can check them, and they are a third to a half of a receipt. Give it to pass the receipt on to such a reader.
-	// See journal/2027-01-10-only-the-bytes-that-a-reader-checks.md.
-	withInference := cmd.Flags().Bool("with-inference", false, "fetch the proofs of inference even without --model, for somebody who has the model")
-	cmd.MarkFlagsMutuallyExclusive("short", "with-inference")
+	// They are a fifth to a half of a receipt, and only the model can check them. It is off because a saved receipt may be checked with the model later.
+	// Give it if that will never be so. See journal/2027-01-10-only-the-bytes-that-a-reader-checks.md.
+	withoutInference := cmd.Flags().Bool("without-inference", false, "leave out the proofs of inference, which only the model can check")
 	modelFile := modelFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("short", "without-inference")
+	cmd.MarkFlagsMutuallyExclusive("model", "without-inference")
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
 		save := func(fetched *client.Receipt) error {
 			saved, err := a.saveReceipt(c, fetched, *out)
@@ -74,8 +74,8 @@ func (a *app) receipt() *cobra.Command {
 		fetch := c.Receipt
 		if *short {
 			fetch = c.ShortReceipt
-		} else if *withInference {
-			fetch = c.ReceiptWithInference
+		} else if *withoutInference {
+			fetch = c.ReceiptWithoutInference
 		}
 		fetched, err := fetch(ctx, status.ID)
 		if err != nil {
@@ -88,13 +88,13 @@ func (a *app) receipt() *cobra.Command {
 
 func modelFlag(cmd *cobra.Command) *string {
 	// For when to give the model, see the same flag of "tallyboard verify".
-	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are fetched and checked too")
+	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are checked too")
 }
 
 // holdModel gives the client a submission's model, if there is a path.
 func holdModel(ctx context.Context, c *cli.Connection, path string, status *client.Status) error {
 	if external := stepmodel.External(); status.Model == hex.EncodeToString(wire.Hash(external)) {
-		c.HoldModel(external) // so that the receipt comes with its proofs
+		c.HoldModel(external) // it is no secret, so anyone can check its proofs
 	}
 	if path == "" {
 		return nil
@@ -130,21 +130,17 @@ func (a *app) saveReceipt(c *cli.Connection, r *client.Receipt, named string) (*
 	suffix := "receipt"
 	if r.Short {
 		suffix = "short.receipt"
+	} else if r.WithoutInference {
+		suffix = "without-inference.receipt"
 	}
-	usual, hasInference := fmt.Sprintf("%s-%d.%s", r.Challenge, r.Tally, suffix), false
-	isSame := func(file io.Reader) bool {
-		earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
-		hasInference = err == nil && !earlier.WithoutInference
-		// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
-		return err == nil && bytes.Equal(earlier.ID, r.ID) && earlier.SealedMs == r.SealedMs
-	}
-	// An earlier copy with its proofs of inference stays, or the model could no longer check that file.
-	if path := cmp.Or(named, usual); r.WithoutInference && !r.Short {
-		if earlier, err := os.ReadFile(path); err == nil && isSame(bytes.NewReader(earlier)) && hasInference {
-			return &savedReceipt{File: path, Proved: r.Proved}, nil
-		}
-	}
-	path, err := a.Save(cli.Output{Named: named, Usual: usual, Perm: 0o644, Write: durable.Bytes(r.Data), IsSame: isSame})
+	path, err := a.Save(cli.Output{
+		Named: named, Usual: fmt.Sprintf("%s-%d.%s", r.Challenge, r.Tally, suffix), Perm: 0o644, Write: durable.Bytes(r.Data),
+		IsSame: func(file io.Reader) bool {
+			earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
+			// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
+			return err == nil && bytes.Equal(earlier.ID, r.ID) && earlier.SealedMs == r.SealedMs
+		},
+	})
 	if err != nil {
 		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Tally)
 	}

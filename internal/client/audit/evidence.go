@@ -100,9 +100,9 @@ func (a *auditor) scores(ctx context.Context) Check {
 
 // score has the client check a receipt, and then sees that it is about the tally that the replay gave.
 func (a *auditor) score(ctx context.Context, checkpoints *checkpoint.Verifier, replayed *wire.Tally) error {
-	fetch := a.Client.Receipt
+	fetch := a.Client.ReceiptWithoutInference
 	if replayed.Step != nil { // whose proofs take no model
-		fetch = a.Client.ReceiptWithInference
+		fetch = a.Client.Receipt
 	}
 	fetched, err := fetch(ctx, replayed.Id)
 	if err != nil {

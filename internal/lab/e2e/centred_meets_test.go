@@ -80,7 +80,7 @@ func TestNoLyingMemberOrAlteredReceiptChangesAStep(t *testing.T) {
 			finalist := lt.Must(c.Client.TallyStatus(c.ctx, lt.Must(c.Client.Final(c.ctx, "sepsis")).Tallies[0]))
 			other, verifier := lt.Must(c.Client.Receipt(c.ctx, finalist.ID)).Data, receipt.NewVerifier(c.Trust)
 			for _, step := range c.end(with, away) {
-				data := lt.Must(c.Client.ReceiptWithInference(c.ctx, step.Id)).Data
+				data := lt.Must(c.Client.Receipt(c.ctx, step.Id)).Data
 				for name, forged := range forge(t, data, other) {
 					if _, err := verifier.Verify(forged); err == nil {
 						t.Errorf("for %v, %s passed", step.Step.Kind, name)

@@ -1,9 +1,6 @@
 package e2e
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -19,16 +16,17 @@ func TestEachReaderIsSentWhatItCanCheck(t *testing.T) {
 	holder.HoldModel(k.linear(2).file)
 	s := c.submit(k.linear(1))
 	own := lt.Must(c.Client.Wait(c.ctx, s.id, nil))
-	pending := c.submit(k.linear(3))
 	for who, r := range map[string]*client.Receipt{
-		"a stranger who waits":      lt.Must(stranger.Wait(c.ctx, pending.id, nil)),
-		"a stranger":                lt.Must(stranger.Receipt(c.ctx, s.id)),
-		"another model's team":      lt.Must(holder.Receipt(c.ctx, s.id)),
-		"that team, when it waited": lt.Must(holder.Wait(c.ctx, s.id, nil)),
+		"a stranger":           lt.Must(stranger.ReceiptWithoutInference(c.ctx, s.id)),
+		"another model's team": lt.Must(holder.ReceiptWithoutInference(c.ctx, s.id)),
+		"the team":             lt.Must(c.Client.ReceiptWithoutInference(c.ctx, s.id)),
 	} {
 		if !r.WithoutInference || r.InferenceChecked || len(r.Data) >= len(own.Data) {
-			t.Errorf("%s has %d bytes, and the team %d: %+v", who, len(r.Data), len(own.Data), r.Proved)
+			t.Errorf("%s has %d bytes, and the whole is %d: %+v", who, len(r.Data), len(own.Data), r.Proved)
 		}
+	}
+	if r := lt.Must(stranger.Wait(c.ctx, s.id, nil)); r.WithoutInference || r.InferenceChecked {
+		t.Errorf("a stranger who waits cannot pass the receipt on to the model's team: %+v", r.Proved)
 	}
 	holder.HoldModel(k.linear(1).file)
 	for who, r := range map[string]*client.Receipt{
@@ -50,14 +48,8 @@ func TestEachReaderIsSentWhatItCanCheck(t *testing.T) {
 	}
 	model := c.write("first.onnx", k.linear(1).file)
 	expect(0, "but for its proofs of inference", "receipt", "1")
-	expect(0, "This receipt leaves them out", "verify", "sepsis-1.receipt")
-	expect(1, "receipt --model FILE", "verify", "sepsis-1.receipt", "--model", model)
-	expect(0, "is in sepsis-1.receipt", "receipt", "1", "--with-inference")
-	whole := lt.Must(os.ReadFile(filepath.Join(c.Dir, "sepsis-1.receipt")))
-	expect(0, "is in sepsis-1.receipt", "status", "1", "--wait")
-	if !bytes.Equal(whole, lt.Must(os.ReadFile(filepath.Join(c.Dir, "sepsis-1.receipt")))) {
-		t.Error("a receipt with its proofs of inference was replaced by one without")
-	}
-	expect(0, "is in sepsis-1.receipt", "receipt", "1")
+	expect(0, "is in sepsis-1.without-inference.receipt", "receipt", "1", "--without-inference")
+	expect(0, "This receipt leaves them out", "verify", "sepsis-1.without-inference.receipt")
+	expect(1, "Fetch the whole one", "verify", "sepsis-1.without-inference.receipt", "--model", model)
 	expect(0, "each of the 5 hospitals proved", "verify", "sepsis-1.receipt", "--model", model)
 }

@@ -10,7 +10,7 @@ import (
 // ErrShort is the cause of a [Failure] for a short receipt that was not asked for.
 var ErrShort = errors.New("this is a short receipt, without the hospitals' proofs")
 
-// ErrWithoutInference is the cause of one for a receipt that was fetched without its model, and is checked with it.
+// ErrWithoutInference is the cause of one for a receipt that was fetched without those proofs, and is checked with its model.
 var ErrWithoutInference = errors.New("this receipt leaves out the proofs of inference, so they cannot be checked with the model")
 
 var errExternalModel = errors.New("its hospitals ran the model themselves, so the receipt proves nothing about any model's file")
@@ -27,7 +27,7 @@ func (f *Failure) Advice() string {
 	case errors.Is(f, ErrShort):
 		return `Fetch the full one with "tallyboard receipt", or to take the members' word for those proofs, give --allow-short.`
 	case errors.Is(f, ErrWithoutInference):
-		return `Fetch it again with "tallyboard receipt --model FILE", or to take the members' word for those proofs, leave the model out.`
+		return `Fetch the whole one with "tallyboard receipt", or to take the members' word for those proofs, leave the model out.`
 	case errors.Is(f, errExternalModel):
 		return "Check the receipt again without a model. Do not rely on the receipt for this file."
 	case f.Step == "file":

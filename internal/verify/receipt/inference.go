@@ -120,7 +120,7 @@ func (c *check) inference() (string, error) {
 	case c.short:
 		return quorumsWord + "A short receipt does not hold those proofs", nil
 	case c.withoutInference.Load():
-		return quorumsWord + "This receipt leaves them out, so the proofs were not checked here: that takes the model's file, which is the team's to share, and a receipt that was fetched with it", nil
+		return quorumsWord + "This receipt leaves them out, so the proofs were not checked here: that takes the model's file, which is the team's to share, and the whole receipt", nil
 	case !c.inferences.checked:
 		return quorumsWord + "The receipt holds them, but the proofs were not checked here: that takes the model's file, which is the team's to share", nil
 	case c.Tally.Proof.Version > 1:

@@ -11,7 +11,7 @@ With the right model chosen, the page said "This receipt is not valid", at the s
 The page had come to fetch the receipt without its proofs of inference, even for a visitor who has the model.
 
 ## Fix
-With a model chosen, it fetches the whole receipt.
+The page always fetches the whole receipt.
 
 ## Tests
 `e2e.TestThePagesInABrowser`.

@@ -38,10 +38,7 @@ document.addEventListener("change", ({ target }) => {
 async function chosen(form, name) {
   const file = form.elements[name]?.files[0];
   if (file) return new Uint8Array(await file.arrayBuffer());
-  if (!(name in form.dataset)) return null;
-  // The model's file is checked against the proofs of inference, which a receipt is otherwise fetched without.
-  const url = form.elements.model?.files[0] ? form.dataset[name].replace("?without-inference", "") : form.dataset[name];
-  return download(url, `the ${name} file`);
+  return name in form.dataset ? download(form.dataset[name], `the ${name} file`) : null;
 }
 
 async function download(url, what) {

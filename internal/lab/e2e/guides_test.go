@@ -41,7 +41,7 @@ func TestGuides(t *testing.T) {
 	organiser.shell(`sed -i '1i sample = "sample.csv"' challenge.toml`)
 	g.expect("organiser#Describe the challenge 2", organiser, `These terms suit 7000 records`)
 	// Two hundred records are too few for noise, and the test expects exact figures, on a leaderboard.
-	organiser.shell(`sed -i -e 's/^noise = .*/noise = "off"/' -e '/^leaderboard = /d' -e '/^rank_by = /d' challenge.toml`)
+	organiser.shell(`sed -i -e 's/^noise = .*/noise = "off"/' -e '/^leaderboard = /d' -e '/^centred_round = /d' -e '/^rank_by = /d' challenge.toml`)
 	// So few are proved exactly in any case.
 	organiser.shell(`sed -i 's/^# proof_sample = .*/proof_sample = "all"/' challenge.toml`)
 	g.run("organiser#Describe the challenge 2", organiser)

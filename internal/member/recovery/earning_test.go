@@ -122,3 +122,25 @@ func TestTheSourceThatWonATrialIsAskedNext(t *testing.T) {
 		t.Errorf("it asked %v", asked)
 	}
 }
+
+// E3350
+func TestOnlyMembersThatBringSomethingUseUpTheTrials(t *testing.T) {
+	for name, c := range map[string]struct {
+		rates []float64
+		tried int
+		found bool
+	}{
+		"only the last holds it": {[]float64{0, 0, 0, 0, 9}, 5, true},
+		"none holds it":          {[]float64{0, 0, 0, 0, 0}, 5, false},
+		"f are no quicker":       {[]float64{1, 0, 1, 9, 9}, 3, false},
+	} {
+		p, tried := &pace{faulty: 2}, 0
+		found := p.findsQuicker(lists.UpTo[uint32](5), 1, func(id uint32) float64 {
+			tried++
+			return c.rates[id]
+		})
+		if found != c.found || tried != c.tried {
+			t.Errorf("%s: it tried %d, and found one: %v", name, tried, found)
+		}
+	}
+}

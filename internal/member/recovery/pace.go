@@ -59,16 +59,22 @@ func (p *pace) judgeOf(ctx context.Context, sources []mesh.Source, source mesh.S
 }
 
 // findsQuicker tries f others, and prefers the first that brings over twice so many parts a second. If none does, the source or one of those is honest.
+// One that brings nothing is not among the f, since an honest one that lacks the snapshot shows nothing of the line.
 func (p *pace) findsQuicker(others []uint32, rate float64, try func(uint32) float64) bool {
 	trials := min(max(p.faulty, 1), len(others))
 	fresh := slices.DeleteFunc(slices.Clone(others), func(id uint32) bool { return slices.Contains(p.preferred, id) })
 	if len(fresh) < trials {
 		fresh = others // an honest one may have failed only for a while
 	}
-	for _, id := range fresh[:trials] {
-		if try(id) > 2*rate {
+	for _, id := range fresh {
+		switch brought := try(id); {
+		case brought > 2*rate:
 			p.preferred = append(p.preferred, id)
 			return true
+		case brought > 0 && trials == 1:
+			return false
+		case brought > 0:
+			trials--
 		}
 	}
 	return false

@@ -22,7 +22,7 @@ func (l *Link) Do(request *http.Request) (*http.Response, error) {
 	case response.StatusCode != http.StatusOK:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
 	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+"):
-		response.Body = &envelopes{ReadCloser: response.Body}
+		response.Body = &envelopes{ReadCloser: response.Body, messages: counted(request.Context(), response.Body)}
 	default:
 		response.Body = counted(request.Context(), response.Body)
 	}
@@ -33,6 +33,8 @@ func (l *Link) Do(request *http.Request) (*http.Response, error) {
 // of length. The only one with a flag is the last, which is JSON, and envelopes fails at that one if it is long.
 type envelopes struct {
 	io.ReadCloser
+	messages io.Reader // the same body, but counted as progress, which an error is not
+
 	header [5]byte
 	unread []byte // the part of header that the caller has yet to get
 	left   int64  // of the message after it
@@ -55,7 +57,11 @@ func (e *envelopes) Read(p []byte) (int, error) {
 		e.unread = e.unread[n:]
 		return n, nil
 	}
-	n, err := e.ReadCloser.Read(p[:min(int64(len(p)), e.left)])
+	from := e.messages
+	if e.header[0] != 0 {
+		from = e.ReadCloser
+	}
+	n, err := from.Read(p[:min(int64(len(p)), e.left)])
 	e.left -= int64(n)
 	return n, err
 }

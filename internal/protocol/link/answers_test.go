@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
@@ -22,7 +23,8 @@ func envelope(flags byte, message string) []byte {
 
 func TestAStreamsMessagesPassUnchanged(t *testing.T) {
 	sent := slices.Concat(envelope(0, ""), envelope(0, strings.Repeat("\x02", 3*maxErrorBytes)), envelope(2, "{}"))
-	if err := iotest.TestReader(&envelopes{ReadCloser: io.NopCloser(bytes.NewReader(sent))}, sent); err != nil {
+	body := io.NopCloser(bytes.NewReader(sent))
+	if err := iotest.TestReader(&envelopes{ReadCloser: body, messages: body}, sent); err != nil {
 		t.Error(err)
 	}
 }
@@ -52,5 +54,26 @@ func TestALongErrorIsNeverParsed(t *testing.T) {
 				t.Errorf("an error with %d details came as %v", details, err)
 			}
 		}
+	}
+}
+
+// E3350. An error is no progress, or a member that has nothing to give would seem quick by saying so at once.
+func TestAStreamsMessagesCountAsProgressAndItsErrorDoesNot(t *testing.T) {
+	message := string(wire.Encode(&wire.Blob{Data: make([]byte, 100_000)}))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", r.Header.Get("Content-Type"))
+		w.Write(slices.Concat(envelope(0, message), envelope(0, message), envelope(2, `{"error":{"code":"not_found"}}`)))
+	}))
+	defer server.Close()
+	var received atomic.Int64
+	caller := connect.NewClient[wire.Empty, wire.Blob](&Link{Client: server.Client()}, server.URL+"/s/call", Calling(MaxResponse))
+	stream, err := caller.CallServerStream(WithProgress(t.Context(), &received), connect.NewRequest(new(wire.Empty)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for stream.Receive() {
+	}
+	if got := int(received.Load()); got != 2*len(message) || connect.CodeOf(stream.Err()) != connect.CodeNotFound {
+		t.Errorf("it counted %d bytes of %d, and ended with %v", got, 2*len(message), stream.Err())
 	}
 }

@@ -59,3 +59,8 @@ That was wrong: a record that is left out shows only at the end, when nobody can
 
 **20** allows 60 s, unless the queue is longer than the best minute's scores. A run's best minute is all that it shows of its capacity, and under a light load that is only the rate of arrivals.
 The spare capacity would then be nothing, and any wait would pass. So it counts as at least half of that minute, which the oldest-first order gives a queue anyway.
+
+## One late answer is no queue
+
+The test of faulty sources failed in a fifth of its runs: with three slow members the window had 66% to 87% of the line, since each of their answers shrank it for all.
+It now shrinks only if the usual answer is late too. In 48 runs it had 80% or more, and narrow lines were filled as before.

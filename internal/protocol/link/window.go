@@ -102,7 +102,8 @@ func (s windowShare) leave(took time.Duration, err error) {
 		}
 		s.spread += ((took - s.usual).Abs() - s.spread) / 8
 		s.usual += (took - s.usual) / 8
-		prompt = took <= s.quickest+queueTarget
+		// A queue on the line delays most answers. If they are prompt, a late one shows only that its member is slow.
+		prompt = min(took, s.usual) <= s.quickest+queueTarget
 	}
 	if !prompt {
 		s.size = max(s.size-s.bytes/2, leastWindow)

@@ -7,3 +7,46 @@ Where does the wait go on 250 hospitals, of which some are always away? Does the
 And with the same changes, what does a whole rush on 40 hospitals now give, with IFMA and with AVX2 alone?
 
 `wide-consortium.json` with proofs needs about 450 CPU-s for a score and 150 GB, so it does not fit on one machine either. Do 100 members keep every promise?
+
+## The runs
+
+Each ran once, and all but the last under the profiler. No count was wrong, and nothing was lost. *The cut* is 60 s at 1 a second, 45 s at 2 and 60 s at 4, with the file's kills. [A hundred members](2027-01-10-a-hundred-members.md) have their own entry.
+
+| run | commit, seed | machines | p50; p99, s | CPU-s: a member's for a score; a hospital's; the clients' | of the records that were up |
+| --- | --- | --- | --- | --- | --- |
+| the cut | `1aa1781a`, 730001 | Zen 4; a third of one member stolen | 6.6; 24 | 0.92; 0.070; 1.4 | 99.2% |
+| the cut | `becc9e02`, 730003 | Zen 4; 21% to 56% of five members stolen, and 36% of one hospitals' machine | 21; 46 | 0.97; 0.068; 1.6 | 98.7% |
+| the rush's peak, with AVX2 alone everywhere | `becc9e02`, 712031 | the same | 23; 47 | 0.33; 0.139; 0.65 | 100% |
+| all of `national.json` | `44d9f0c3`, 730005 | processors that have only AVX2; at most 7% stolen | 34; 79 | 1.75; 0.140; 2.6 | 94.3% |
+| half of it, with real faults | `1d82e5cd`, 730006 | the same | 12; 117 | | 97.5% |
+
+**The roofline is the machines.** At 4 a second with IFMA, members need 3.7 of their 4 cores, hospitals 67 of their 80, and the teams 5.6 of their 8, before the tunnels take a fifth. With AVX2 alone each needs about twice that, and the machines carry about 2 a second.
+At 1 a second a typical score took 2 s on the first machines, and 3 to 4 on the last. Half of a member is proofs, so a p99 of 5 s needs fewer points in a report, or twice the cores.
+The gains that five local cores showed between the two cuts did not show here. We cannot tell whether the hosts hid them.
+
+**Real faults.** The run had 120 s at 1 a second, 120 s at 2 and 60 s at 4, since the disks that can lose power hold 8 GB. In its last minute, a member and one of the hospitals' ten machines lost power for 10 s. Then three members were cut off for 13 s,
+and a site with four members and three such machines for 10 s. With 166 scores pending, all twelve members lost power. The history checker had the times, and found no promise broken. Every score was right.
+
+**One ranking failed in the whole run.** It ended with 868 of 983 scores ranked apart, and only 54 made again. The second largest hospital was dead throughout, and the largest for two minutes. Seven dead hospitals made a score lack 25.
+
+## 1,000 nodes on one machine
+
+`wide-eight.json`, seed 730101, in turn on 32 cores with AVX2 alone that ran nothing else.
+
+| | `d62c38d0` | `c42895ef` |
+| --- | --- | --- |
+| CPU for a score, s | 444, 440, 316 | 189, 220, 232 |
+| a member's; a hospital's | 12.3, 11.4, 9.7; 0.29, 0.30, 0.19 | 6.1, 7.1, 7.5; 0.11, 0.13, 0.14 |
+| the median wait; the longest, s | 140, 125, 102; 143, 129, 104 | 47, 54, 49; 50, 58, 62 |
+| runs that broke promise 7 | all | none |
+
+The medians differ by two times, where the aim was four. The old benchmark began its meter after the clock, and so lost some of a burst's CPU, which favours it. The median wait is still nearly the longest.
+
+## What the benchmark got wrong
+
+- **Its readers ran out of memory.** A score takes 15 kB in each of 16 readers, which is 1.2 GB by the end of a rush. Beyond that, each read of a board fetched and held every row that was new when it began, so reads that piled up cost more the longer they waited.
+  A client now has at most eight under way for a board, and the others share a later answer. That cause is known from reading.
+- **A hospital was held to its mean share of a machine,** which for the largest with one core was 90% of that core. It was last in a quarter of all scores. It may now use twice its share, so runs after `a0134462` are not like those before.
+- **Promise 20's new formula** let 30 pending scores take 14 minutes, since the best minute of a light load says nothing of the capacity. A queue of up to 100 again gets one minute.
+
+Passing over a [killed hospital](2027-01-10-a-killed-hospital.md) had no bound on the splits that it spent: forty restarts among 60 hospitals used them all. They now count as a miss's do, up to half. The figures in that entry are from before this.

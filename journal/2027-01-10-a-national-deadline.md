@@ -28,6 +28,19 @@ The gains that five local cores showed between the two cuts did not show here. W
 and a site with four members and three such machines for 10 s. With 166 scores pending, all twelve members lost power. The history checker had the times, and found no promise broken. Every score was right.
 
 **One ranking failed in the whole run.** It ended with 868 of 983 scores ranked apart, and only 54 made again. The second largest hospital was dead throughout, and the largest for two minutes. Seven dead hospitals made a score lack 25.
+With their cells, the four that were gone cost 8.1% of the records. An epoch needs over 10%, so the base kept them, and any brief absence then made a score partial. Overload was not the cause: in virtual time the same draw leaves 686 of 793 apart.
+The benchmark overstates it. It does not wait for second scores if a fault has no end, it revives the dead before it reads the boards, and it counts submissions where an epoch carries only teams' bests.
+
+| on 12 draws in virtual time, of 9,406 scores | apart at the end | ten minutes later | time with 95% of the teams in one ranking |
+| --- | --- | --- | --- |
+| today's rules | 1,927 | 519 | 73% |
+| an epoch once the gone cost a third of the tolerance, which took the half-year's coverage under 90% | 1,441 | 128 | 76% |
+| drop the gone once over 5% of the teams wait | 1,051 | 94 | 80% |
+| a first version of that, with second scores beside first ones, whose load is not modelled | 603 | 0 | 84% |
+| that version with a tolerance of a fifth, which weakens promise 2102 | 145 | 0 | 94% |
+
+None is in the rules yet. The third is on the branch `one-ranking-national`, and leaves the half-year's coverage as it is. Its first version let a debtor restart its own debt, against promise 2100.
+No choice of cells mends a score from which briefly absent hospitals alone take over a tenth.
 
 ## 1,000 nodes on one machine
 
@@ -50,3 +63,8 @@ The medians differ by two times, where the aim was four. The old benchmark began
 - **Promise 20's new formula** let 30 pending scores take 14 minutes, since the best minute of a light load says nothing of the capacity. A queue of up to 100 again gets one minute.
 
 Passing over a [killed hospital](2027-01-10-a-killed-hospital.md) had no bound on the splits that it spent: forty restarts among 60 hospitals used them all. They now count as a miss's do, up to half. The figures in that entry are from before this.
+
+## Failed once
+
+In a whole run of the tests at `9200a18b`, under a load of about 130 on 32 cores, a hospital had not stopped 60 s after its members were all recovered from backups (`TestAHospitalCanJoinANewChallengeAfterADisaster`). Its logs were not kept, and 24 further runs passed.
+In the same run, `TestARunTakesTheSameTimeAndMemoryOnAnySides` measured 191 ms against 62, where it allows three times. Neither cause is shown.

@@ -42,6 +42,14 @@ The benchmark overstates it. It does not wait for second scores if a fault has n
 None is in the rules yet. The third is on the branch `one-ranking-national`, and leaves the half-year's coverage as it is. Its first version let a debtor restart its own debt, against promise 2100.
 No choice of cells mends a score from which briefly absent hospitals alone take over a tenth.
 
+## The rush on 40 hospitals
+
+The whole of `rush-template.json` ran once at `9fc3c111`, with seed 712033, on Zen 5 and under the profiler. We had laid out only its peak, and ran the whole when we saw which machines we had been given.
+All 4,816 scores were right, with a p50 of 1.20 s, a p99 of 2.10 and a longest wait of 2.59. The readers lived, but **reads had a p99 of 1,203 ms, which is worse than version 3's 685, and we did not find why.**
+Three things could do that: checks now run at the usual priority, a client has only eight reads of a board under way, and the readers' one machine may be full.
+
+`burst-template.json`, seed 712003, gained 1.20 times over `0e21af06` by the medians, where `f992251e` had gained 1.45 with another seed. A member took 0.39 to 0.44 s for a score, and there 0.32 to 0.36. The two were not timed against each other, so that may be a loss.
+
 ## 1,000 nodes on one machine
 
 `wide-eight.json`, seed 730101, in turn on 32 cores with AVX2 alone that ran nothing else.

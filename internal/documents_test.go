@@ -84,7 +84,12 @@ func TestEveryJournalEntryIsDatedAndListed(t *testing.T) {
 
 // A verifier in another language needs every key of the state, and every label that goes into a proof's hash.
 func TestTheSpecificationHasEveryStateKeyAndLabel(t *testing.T) {
-	specification := documents(t)["../docs/reference/protocol.md"] + documents(t)["../docs/reference/version-1-proofs.md"]
+	specification := ""
+	for path, text := range documents(t) {
+		if filepath.Dir(path) == "../docs/reference/protocol" {
+			specification += text
+		}
+	}
 	for folder, used := range map[string]*regexp.Regexp{
 		"ledger": regexp.MustCompile(`newTable\[[\w.]+\]\("([^"]+)"`),
 		"crypto": regexp.MustCompile(`(?:\.(?:Append\w*|Challenge\w*|Bytes|Points|Scalars|transcript|FixedPoint|NewGenerators|HashToPoint)\(|transcript\.New\(|appendInts\(\w+, )"([^"]+)"`),

@@ -8,7 +8,7 @@ This is the first engine, which proved every record. [A spot check](2027-01-04-s
 
 The row proof shows that a report's counts are possible. A hospital could still encrypt possible but false ones. We wanted
 a proof that they are one integer model's results on every committed record, with no trusted set-up, and set these targets
-for one core and 50,000 records of 32 features. The protocol is in [docs/reference/protocol.md](../docs/reference/protocol.md#the-proof-of-inference).
+for one core and 50,000 records of 32 features. The protocol is in [docs/reference/protocol.md](../docs/reference/protocol/inference.md#the-proof-of-inference).
 
 All figures are from a shared 32-core Zen 5 machine whose load was mostly between 100 and 300. One binary gave anything from
 0.57 to 1.0 s for the same proof, so we give ranges. **None is from a quiet machine, or from one that really lacks IFMA.**

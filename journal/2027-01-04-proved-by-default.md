@@ -4,7 +4,7 @@
 
 The old proof of inference covered every record. It cost 209 CPU-seconds a score in the rush, where the machines then managed 0.26 scores a
 second against a peak of 11.7, so every headline figure had it turned off. It was last in the history just before `571e313`. This entry is about
-how its successor, a spot check, goes through the product. The proof itself is in [protocol.md](../docs/reference/protocol.md#the-proof-of-inference).
+how its successor, a spot check, goes through the product. The proof itself is in [protocol.md](../docs/reference/protocol/inference.md#the-proof-of-inference).
 
 | | the old proof | the spot check |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 > **Superseded.** The spot check [goes through the product another way](2027-01-04-proved-by-default.md).
 
-The proof itself is in [protocol.md](../docs/reference/protocol.md#the-proof-of-inference), and the model that it is about in
+The proof itself is in [protocol.md](../docs/reference/protocol/inference.md#the-proof-of-inference), and the model that it is about in
 [integer-models.md](2027-01-04-integer-models.md). This entry is about the rest. Figures are from a shared 32-core machine with a load
 of 150 or more, so CPU times mean something and waits mean little.
 

@@ -11,7 +11,7 @@ rush needs 12. For 50,000 records it takes 1.4 s for a linear model and a minute
 
 A hospital commits to every record's outcome, and proves that its encrypted counts are exactly their totals. That part does not depend on the model, and
 takes about half a microsecond for a record. A coin then picks a sample of fixed size, on which it proves inference. The price is that a few records can be
-misreported unnoticed: 3,720 of 2 million at stride 256, at a chance of 2^−20. [docs/reference/protocol.md](../docs/reference/protocol.md#the-proof-of-inference) has it all.
+misreported unnoticed: 3,720 of 2 million at stride 256, at a chance of 2^−20. [docs/reference/protocol.md](../docs/reference/protocol/inference.md#the-proof-of-inference) has it all.
 
 A sample of every record is an exact proof, so the old engine is gone. It is in the history, up to the commit "Delete the old proof of inference".
 

@@ -23,7 +23,7 @@ The ledger knows a model's cost, but not a hospital's cores, its other work or i
 Only that one setting was run.
 
 **Asking those who know** was chosen. A hospital knows whether it is still computing, and members know whether bytes are arriving. A deadline is missed only if the hospital needs no
-more time, a quorum has had no report from it for 5 s, and three quarters of the others have reported. It later became a part of [the lease](../docs/reference/protocol.md#leases).
+more time, a quorum has had no report from it for 5 s, and three quarters of the others have reported. It later became a part of [the lease](../docs/reference/protocol/cohorts.md#leases).
 
 A miss is cheap to cause and a split is for good. So misses get no patch, and may make only half of a panel's splits: 3 of 7 among 40 hospitals, and none among fewer than 3K.
 To drop the whole cell instead would spend no split, but a panel that has never been split has only one cell.

@@ -14,7 +14,7 @@ Every score has its rank and ties as fields, and one new row can change them all
 | --- | --- | --- |
 | keep the order in the ledger's state | one member could prove a page | the rules have no floating point, and pooled baselines and ties change with each row |
 | send a short summary of each row | still grows with the board, and the summaries need proof | |
-| [a quorum gives the same places](../docs/reference/protocol.md#the-top-of-a-long-board), and one member proves those rows | no rule changes | built |
+| [a quorum gives the same places](../docs/reference/protocol/checkpoints.md#the-top-of-a-long-board), and one member proves those rows | no rule changes | built |
 
 Four members had 50,000 small scores, on loopback. A new reader took 4.5 s and 33 MB for all of them, and 74 ms and 43 kB for the top 50, or 104 ms with a member killed.
 The command is `go test ./internal/lab/e2e -v -run TopOfALong -aged-scores 50000`.

@@ -7,7 +7,7 @@ and over 40% of a small hospital's.
 
 ## The choice
 
-About 90 committed pads hide the scalars that are sent, and one round opens the last strip from fixed tables. [The protocol](../docs/reference/protocol.md#the-messages) has it.
+About 90 committed pads hide the scalars that are sent, and one round opens the last strip from fixed tables. [The protocol](../docs/reference/protocol/inference.md#the-messages) has it.
 By itself it [took](2027-01-08-faster-prover.md) the desk's mix of reports from 23 to 10.5 ms at 534 records, from 45 to 35 at 23,372, and from 378 to 342 at 467,448.
 Members and bytes gain nothing: a score's reports are 1,488 kB for a linear model, 1,774 for the network and 2,536 for 100 trees, where they were 1,487, 1,846 and 2,503.
 

@@ -9,7 +9,7 @@ Its p99 in the rush was 1,298 ms. At the peak the clients' machine was saturated
 | --- | --- | --- |
 | five calls | 595 to 657 ms, at 200 reads a second | |
 | five calls and one poll, with a cache of signatures | 400 and 422 ms, likewise | a prototype |
-| [the peers sign the poll](../docs/reference/protocol.md#confirmed-reads), over a root of the readers' nonces | 329 ms, likewise, on a very busy machine | built |
+| [the peers sign the poll](../docs/reference/protocol/checkpoints.md#confirmed-reads), over a root of the readers' nonces | 329 ms, likewise, on a very busy machine | built |
 | and a confirmed absence is believed, endorsements are checked once, and so are a board's new rows | 231 ms at the rush's peak, on 23 machines, with the day's other changes | built |
 | leases | one round trip | not built: freshness would rest on clocks |
 

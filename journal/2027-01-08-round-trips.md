@@ -51,7 +51,7 @@ A linear model's median was 1.15 s before the peak: 0.38 until saved, 0.70 more 
 - **Early commitments name their terms.** Had they named only the submission, a latecomer that changed the strides would have made an honest hospital's second commitment evidence against it.
   Computing early and sending only after the save needed no new rule, but a light model's commitment would reach the same block as before.
 - **What may be announced** grew narrower with each reading. A team could let its submission expire before the save, a hospital could see a model before the rules knew that it might have, and one member could replay
-  twenty minutes of announcements to a hospital that had restarted. The [specification](../docs/reference/protocol.md#starting-on-offers) has each guard.
+  twenty minutes of announcements to a hospital that had restarted. The [specification](../docs/reference/protocol/reports.md#starting-on-offers) has each guard.
 
 ## Real commands
 

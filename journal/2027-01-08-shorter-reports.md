@@ -15,7 +15,7 @@ These are all the reports of a score in kB, from `proving.BenchmarkTally` and `B
 | | 40 hospitals | 250 hospitals |
 | --- | --- | --- |
 | before, `21530e00` | 1,488; 1,774; 2,536 | 7,443; 8,226; 9,995 |
-| [halve](../docs/reference/protocol.md#halving) the row proof's response, which then takes half the rows | 1,351; 1,637; 2,399 | 6,674; 7,457; 9,226 |
+| [halve](../docs/reference/protocol/primitives.md#halving) the row proof's response, which then takes half the rows | 1,351; 1,637; 2,399 | 6,674; 7,457; 9,226 |
 | and every opening's answer, with fewer blocks and wider strips | 1,225; 1,447; 2,153 | 6,144; 6,812; 8,125 |
 | and pages twice as long, `6a8bfdd3` | 1,124; 1,385; 2,091 | 5,902; 6,677; 7,990 |
 | **kept:** halve only the answers of wide strips, at the earlier widths, `394e1ac0` | 1,191; 1,502; 2,118 | 6,419; 7,269; 8,700 |

@@ -33,11 +33,11 @@ All the reports of a score at 250 hospitals, in kB. The row with a † is from t
 | --- | --- | --- | --- |
 | before, `07b9117b` | 6,419 | 7,269 | 8,700 |
 | one sumcheck for the bits, the gates and the pages | 6,131 | 6,943 | about 8,400 |
-| [sorted forests](../docs/reference/protocol.md#sorted-forests) † | | | 7,815 |
+| [sorted forests](../docs/reference/protocol/integer-models.md#sorted-forests) † | | | 7,815 |
 | wider strips for a large circuit at a small hospital | | | 6,648 |
 | a halved answer for narrow strips, unless the circuit is small | | 6,559 | |
 
-[Abridged reports](../docs/reference/protocol.md#abridged-reports) take a further 270 kB off the file. Members still store and send each report whole.
+[Abridged reports](../docs/reference/protocol/receipts.md#abridged-reports) take a further 270 kB off the file. Members still store and send each report whole.
 
 In a run of `network-250.json` before the last row, receipts of all 250 hospitals had 7.15 MB and 6.85 MB, which are the sizes that the network and the forest should give.
 The last row takes the first to 6.76. **The workload was not run again after it.**

@@ -3,7 +3,7 @@
 ## The problem
 On real tables of 5,000 to 20,000 patients, [a sealed final](2027-01-10-a-sealed-final.md) ranks 60 teams with a Kendall's τ of 0.53 to 0.81. Its noise is sized for a patient on whom every finalist's loss could swing from best to worst.
 But good models mostly agree, so their losses less their mean are short, and need far less. Patients on whom they disagree must lose weight, and if the public sample fixed that limit, ten teams that collude could make the sixth best win a third of the time.
-So the limit is measured in private, after a first round that leaves out the wild. [The specification](../docs/reference/protocol.md#the-centred-round) has the result.
+So the limit is measured in private, after a first round that leaves out the wild. [The specification](../docs/reference/protocol/noise.md#the-centred-round) has the result.
 
 ## How many tallies
 | option | why not |

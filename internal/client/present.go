@@ -47,7 +47,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 // aboutNothing gets hardly more than a checkpoint, since no lie has the number 0.
 func aboutNothing() *wire.Query { return &wire.Query{About: &wire.Query_Lie{}} }
 
-// A reading is one call's demand that its answer be confirmed: see "Confirmed reads" in docs/reference/protocol.md.
+// A reading is one call's demand that its answer be confirmed: see "Confirmed reads" in docs/reference/protocol/checkpoints.md.
 type reading struct {
 	reader *wire.Reader
 	began  time.Time

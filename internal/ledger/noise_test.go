@@ -106,7 +106,7 @@ func TestAShareIsJudgedByTheCoinThatItNames(t *testing.T) {
 	}
 }
 
-// These were worked out from docs/reference/protocol.md by another program.
+// These were worked out from docs/reference/protocol/noise.md by another program.
 func TestVectorsOfNoiseSizes(t *testing.T) {
 	var file struct {
 		Cases []struct {

@@ -14,7 +14,7 @@ The row proof bounded each subgroup's total by all of the hospital's records. Th
 the two digits of a loss could pass its steps or its class's weight, and a pair's totals and gaps were as free.
 
 ## Fix
-Reports of format 3 prove [inequalities](../../docs/reference/protocol.md#slack) between each such table and the records of its own part, with a ciphertext for the slack in each. They lie just before the noise, so no proof of inference changes.
+Reports of format 3 prove [inequalities](../../docs/reference/protocol/reports.md#slack) between each such table and the records of its own part, with a ciphertext for the slack in each. They lie just before the noise, so no proof of inference changes.
 The row proof's limit on ciphertexts was tripled, so that a challenge which was admitted at the old limit can still report.
 
 A pair's total of squares is held only between straight lines, and can be short by a sixteenth of its range. Nothing but a proof of inference ties one table's predictions to another's. Adjustments for withdrawals are bounded, but need not be of real records.

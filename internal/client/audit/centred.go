@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "The centred round" in docs/reference/protocol.md, and writes its numbers again.
+// This file follows "The centred round" in docs/reference/protocol/noise.md, and writes its numbers again.
 
 func isSpare(t *wire.Tally) bool { return t.Step.GetKind() == wire.Step_KIND_SPARE }
 

@@ -15,7 +15,7 @@
 // not change it. When a member may give its share is for the caller to decide:
 // the value is known to anyone who has t shares.
 //
-// docs/reference/protocol.md gives every encoding and equation.
+// docs/reference/protocol/keys.md gives every encoding and equation.
 package coin
 
 import (

@@ -15,6 +15,6 @@
 //
 // The protocol is Pedersen's, with deals that anyone can verify: each proves that every
 // member can open its share. So no member has to be present, and there is no deadline that one could miss.
-// docs/reference/protocol.md gives the equations. A dealer who speaks last can bias the key but cannot
+// docs/reference/protocol/keys.md gives the equations. A dealer who speaks last can bias the key but cannot
 // learn it, which is enough for ElGamal and would not be for a random beacon.
 package dkg

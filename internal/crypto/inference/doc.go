@@ -12,7 +12,7 @@
 // then sampled once, and one circuit shows all of its outcomes.
 //
 // It composes published protocols in a way that has not been peer reviewed.
-// docs/reference/protocol.md gives the equations, whose symbols the code uses, and the
+// docs/reference/protocol/inference.md gives the equations, whose symbols the code uses, and the
 // arguments for soundness and hiding.
 //
 // A verifier must:

@@ -12,7 +12,7 @@
 // [Decode], before any other method.
 //
 // A proof's cost follows the bits that those numbers can take, so use no more
-// precision than a model needs. docs/reference/protocol.md has the same definitions.
+// precision than a model needs. docs/reference/protocol/integer-models.md has the same definitions.
 package intmodel
 
 import "github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"

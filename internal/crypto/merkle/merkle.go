@@ -7,7 +7,7 @@
 // A server answers a query with a proof from package merkletree. The client calls [Verify]
 // with a root that it trusts, and runs the same query on the [Partial] that it gets back.
 //
-// docs/reference/protocol.md gives the hashes and the encoding of proofs.
+// docs/reference/protocol/primitives.md gives the hashes and the encoding of proofs.
 package merkle
 
 // Hash is a SHA-256 digest. The root of the empty map is all zeros.

@@ -2,7 +2,7 @@
 // constraints hold, by one proof for the whole vector. A report is the ciphertexts, then the proof.
 //
 // The proof arranges known parts in a way that has not been peer reviewed.
-// docs/reference/protocol.md gives the equations, in the symbols that this code uses, and
+// docs/reference/protocol/row-proof.md gives the equations, in the symbols that this code uses, and
 // the arguments for soundness and hiding.
 //
 // Package rowprover makes reports, and [Layout], [Challenges] and [Equations] are exported for it alone. A verifier builds the prover's

@@ -19,5 +19,5 @@
 //
 // A hospital ties its reports to its test set with anchors: see [Key.CheckEnrolment].
 // Keys come from package dkg, and in tests from package tallytest.
-// docs/reference/protocol.md gives every encoding and equation.
+// docs/reference/protocol/keys.md gives every encoding and equation.
 package tally

@@ -4,7 +4,7 @@
 // statement and every message of the prover, and only then draw a challenge.
 // Each field is framed with its label and length, so two different sequences
 // of calls never hash the same bytes. Drawing is recorded too: two draws differ
-// even under one label. docs/reference/protocol.md gives the bytes.
+// even under one label. docs/reference/protocol/primitives.md gives the bytes.
 //
 // The hash is SHA-256, for which most processors have instructions. With SHA-512, hashing was a tenth of checking a proof.
 //

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
-// The expected bytes are built by hand from docs/reference/protocol.md.
+// The expected bytes are built by hand from docs/reference/protocol/primitives.md.
 func TestFollowsTheDocument(t *testing.T) {
 	const zeros = "\x00\x00\x00\x00\x00\x00\x00"
 	seed := sha256.Sum256([]byte("" +

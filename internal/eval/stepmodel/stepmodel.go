@@ -2,7 +2,7 @@
 //
 // A file holds the model without bins, so that one file can be submitted in several. [Parse] reads one from anyone,
 // [Model.Fits] checks it against a challenge, and [Model.In] gives it a submission's cuts. The result is the step model:
-// it is what is proved, scored and ranked, and package steponnx exports it. docs/reference/protocol.md has the format.
+// it is what is proved, scored and ranked, and package steponnx exports it. docs/reference/protocol/integer-models.md has the format.
 package stepmodel
 
 import (

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Noise in a score" in docs/reference/protocol.md. No workload has subgroups, latecomers or a final.
+// This file follows "Noise in a score" in docs/reference/protocol/noise.md. No workload has subgroups, latecomers or a final.
 
 // falseAlarm is the chance, at most, that honest noise looks too narrow or too wide in one run.
 const falseAlarm = 1e-10

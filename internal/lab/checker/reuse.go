@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "The same records" in docs/reference/protocol.md. In a workload every hospital joins every challenge.
+// This file follows "The same records" in docs/reference/protocol/cohorts.md. In a workload every hospital joins every challenge.
 
 // tieHistories ties each later panel to the first on its records. No query gives their one history, so it is
 // taken to have patches. Those select the checks that need only the cohorts.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Changes of members" in docs/reference/protocol.md. No workload replaces a member.
+// This file follows "Changes of members" in docs/reference/protocol/checkpoints.md. No workload replaces a member.
 
 // A Roster is the members of one epoch, by rising id.
 type Roster []*wire.Member

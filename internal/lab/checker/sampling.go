@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Inference in a challenge" in docs/reference/protocol.md. No workload has rare classes, latecomers or a close.
+// This file follows "Inference in a challenge" in docs/reference/protocol/reports.md. No workload has rare classes, latecomers or a close.
 
 // isSampled reports whether some report in a tally's cohort, or before its seal any report, is proved on a sample.
 func isSampled(t *wire.Tally) bool { return sealedSampling(t).GetStride() > 1 }

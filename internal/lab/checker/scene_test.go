@@ -338,7 +338,7 @@ func (s *scene) noisy(factor float64) *wire.Tally {
 	return t
 }
 
-// addNoise works in the figures that docs/reference/protocol.md gives for that budget, on 12 hospitals.
+// addNoise works in the figures that docs/reference/protocol/noise.md gives for that budget, on 12 hospitals.
 func (s *scene) addNoise(t *wire.Tally, factor float64) {
 	const width, share, cost, sigma = 124, 5566, 4487, 498
 	t.NoiseWidth, t.Reserved, t.Seal.Cost, t.Seal.Spent = width, share, cost, cost*t.Number

@@ -76,7 +76,7 @@ func (q *inquiry) checkJobs() {
 	}
 }
 
-// checkNoiseInRounds follows "Noise" under "Training" in docs/reference/protocol.md: each round has the σ that its job pays for, and a coin of its own.
+// checkNoiseInRounds follows "Noise" under "Training" in docs/reference/protocol/training.md: each round has the σ that its job pays for, and a coin of its own.
 func (q *inquiry) checkNoiseInRounds() {
 	var tossed []*wire.Tally
 	for _, t := range q.Ledger.Tallies {

@@ -132,7 +132,7 @@ func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
 	return results, nil
 }
 
-// StandardEdges returns the edges of the placeholders in which a submission that waives its bins is counted, as docs/reference/protocol.md defines them.
+// StandardEdges returns the edges of the placeholders in which a submission that waives its bins is counted, as docs/reference/protocol/reports.md defines them.
 func StandardEdges(bins int) (edges []float32) {
 	for k := 1; k < bins; k++ {
 		odds := math.Pow(1+16/float64(bins), float64(k-5*bins/8))

@@ -2,7 +2,7 @@ package clear
 
 import "math"
 
-// This file follows "Losses" in docs/reference/protocol.md, for two classes.
+// This file follows "Losses" in docs/reference/protocol/reports.md, for two classes.
 
 // The terms of a workload's losses.
 const LossSteps, LossParts, LossClip = 1000, 2, 0.001

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// This file follows "Integer models" in docs/reference/protocol.md. Of package intmodel it uses the
+// This file follows "Integer models" in docs/reference/protocol/integer-models.md. Of package intmodel it uses the
 // fields alone, and no method. It computes in int64, where a hospital computes in float64.
 
 // lanes is the number of records that are worked on together, so that the processor can overlap them.

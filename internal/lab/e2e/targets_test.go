@@ -169,7 +169,7 @@ func resultsOf(all score.Result, subgroups []score.Subgroup) []score.Result {
 	return results
 }
 
-// errorWidths and summedErrors follow "Losses" in docs/reference/protocol.md, for a stay that is counted in thousandths from 0 to 40.
+// errorWidths and summedErrors follow "Losses" in docs/reference/protocol/reports.md, for a stay that is counted in thousandths from 0 to 40.
 func errorWidths(s *score.Score) (widths []privacy.Width) {
 	for part := range 1 + len(s.Subgroups) {
 		a, b := int(s.Privacy.Width), 0

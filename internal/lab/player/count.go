@@ -78,7 +78,7 @@ func (p *player) noiseKeys(keys map[int]*identity.Key) func(arrival, hospital in
 	}
 }
 
-// mirroredBy returns a hospital's signs as docs/reference/protocol.md gives them. Package tally's would agree with its own mistakes.
+// mirroredBy returns a hospital's signs as docs/reference/protocol/noise.md gives them. Package tally's would agree with its own mistakes.
 func mirroredBy(coin [tally.CoinSize]byte, hospital []byte, counts int) (mirrored []bool) {
 	t := transcript.New("noise-signs")
 	t.Append("coin", coin[:])

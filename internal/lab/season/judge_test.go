@@ -165,7 +165,7 @@ func (j *judge) shareOfReachable(cohort []uint32, at int64) float64 {
 	return float64(j.recordsOf(cohort)) / float64(reachable)
 }
 
-// checkSum holds a seal against what the hospitals really sent, and charges it again by docs/reference/protocol.md.
+// checkSum holds a seal against what the hospitals really sent, and charges it again by docs/reference/protocol/noise.md.
 func (j *judge) checkSum(t *wire.Tally) {
 	a, n := j.attemptAt(t.Number), uint64(len(t.Seal.Cohort))
 	if n < 5 {

@@ -7,7 +7,7 @@
 //  2. [Round.Choose] picks the top class, above which patients lose weight.
 //  3. In the weighed round, each finalist's sum of weighed losses is decrypted, less the mean of those sums, and with noise.
 //
-// docs/reference/protocol.md has the argument for privacy. Nothing here uses floating point, or branches on a record.
+// docs/reference/protocol/noise.md has the argument for privacy. Nothing here uses floating point, or branches on a record.
 package centred
 
 import (

@@ -231,7 +231,7 @@ func (l Layout) termsInPair(sum Sum, s *section) []tally.Term {
 }
 
 // widthInPair returns that of a sum's noise. Replacing a record moves a loss's three sums by at most 2 in squared length,
-// since the square is large only where the two losses cannot both move far. docs/reference/protocol.md has the argument.
+// since the square is large only where the two losses cannot both move far. docs/reference/protocol/reports.md has the argument.
 func (l Layout) widthInPair(sum Sum, ofCounts privacy.Width) privacy.Width {
 	const forRounding = 2 // steps
 	t, parts := l.Tables[sum.Table], 1

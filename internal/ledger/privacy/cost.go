@@ -7,7 +7,7 @@
 //
 // To release a sum at some cost, give each of the parties to it [Sigma], and have each add
 // [Noise] to every entry: that is what training does. A score's counts get bounded noise of
-// some [Width] instead. Both are charged in the same unit. docs/reference/protocol.md has the argument.
+// some [Width] instead. Both are charged in the same unit. docs/reference/protocol/noise.md has the argument.
 package privacy
 
 import (

@@ -11,5 +11,5 @@
 // encrypted until the cohort is sealed, so nobody can steer those weights. In each later round the
 // counts are the sum of the records' clipped gradients, plus an offset.
 //
-// Package export writes the weights as ONNX. docs/reference/protocol.md gives every formula.
+// Package export writes the weights as ONNX. docs/reference/protocol/training.md gives every formula.
 package training

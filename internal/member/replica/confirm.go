@@ -21,7 +21,7 @@ const (
 	linger = 100 * time.Millisecond
 )
 
-// confirming is the part of a poll that lets its readers check the outcome: see "Confirmed reads" in docs/reference/protocol.md.
+// confirming is the part of a poll that lets its readers check the outcome: see "Confirmed reads" in docs/reference/protocol/checkpoints.md.
 type confirming struct {
 	readers []*wire.Reader
 

@@ -1,7 +1,7 @@
 // Package fragments cuts a report into one fragment for each of n members, any n − f of which give it back.
 //
 // A hospital on a narrow line sends each member one fragment, which that member passes on to the others. So the hospital sends
-// 4/3 of its report, and not n copies. docs/reference/protocol.md has the steps.
+// 4/3 of its report, and not n copies. docs/reference/protocol/streams.md has the steps.
 package fragments
 
 import (

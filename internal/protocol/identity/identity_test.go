@@ -55,7 +55,7 @@ func TestASignatureHoldsForOneMessageOnly(t *testing.T) {
 	}
 }
 
-// If this changes, every key file and every signature so far stops working. docs/reference/protocol.md quotes it.
+// If this changes, every key file and every signature so far stops working. docs/reference/protocol/primitives.md quotes it.
 func TestFrozenSignature(t *testing.T) {
 	signed := KeyFromSeed([32]byte{}).Sign(make([]byte, 32), &wire.Open{Challenge: "sepsis"})
 	const want = "0a2088e1ecb912efd95fdb15f28974eb46bf25cce5ff6f80794cacf4515371124c6f" + "12080a06736570736973" +

@@ -1,7 +1,7 @@
 // Package invitation makes and reads the codes with which teams join a challenge, and those with which hospitals and organisers ask to join.
 //
 // An organiser makes each with [New], puts its public key on the ledger, and sends [Code.Text] to one team.
-// The team reads that with [Parse]. "Invitation codes" in docs/reference/protocol.md gives the format.
+// The team reads that with [Parse]. "Invitation codes" in docs/reference/protocol/entries.md gives the format.
 // A member makes the other kind with [NewToAsk]. That is on no ledger, and admits nobody.
 package invitation
 

@@ -30,7 +30,7 @@ type Privacy struct {
 	// AllowedSigma is what one hospital could raise that to, and what intervals and ranks allow for. Before version 4 it is 0, and they allow for Sigma.
 	AllowedSigma float64 `json:"allowed_sigma,omitempty"`
 	Budget
-	// Width and Coin are what the noise was made with: see docs/reference/protocol.md.
+	// Width and Coin are what the noise was made with: see docs/reference/protocol/noise.md.
 	Width uint32 `json:"width,omitempty"`
 	Coin  string `json:"coin,omitempty"`
 	// Study means that the noise is Gaussian, and Width is its sigma at each hospital, in 1,024ths of a record.

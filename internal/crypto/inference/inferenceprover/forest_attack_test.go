@@ -35,7 +35,7 @@ func (s stumps) features() []intmodel.Range {
 	return []intmodel.Range{{Max: int32(10 * s.blocks * placesInBlock)}}
 }
 
-// rank has the numbers of "Sorted forests" in docs/reference/protocol.md, as parts of a record's wires.
+// rank has the numbers of "Sorted forests" in docs/reference/protocol/integer-models.md, as parts of a record's wires.
 type rank struct {
 	a, e, d      []int64
 	above, below *int64

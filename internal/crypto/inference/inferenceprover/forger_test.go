@@ -69,7 +69,7 @@ func check(v *inference.Verifier) error {
 }
 
 // forger is a prover that can put any scalar anywhere, and change any message. It
-// follows the definitions of docs/reference/protocol.md on whole vectors, so it is also the plain
+// follows the definitions of docs/reference/protocol/inference.md on whole vectors, so it is also the plain
 // twin of the real prover. It has nothing to hide: its masks, pads and blinders are 0.
 type forger struct {
 	*inference.Public

@@ -123,7 +123,7 @@ func unopenable(f *fixture) ([]group.Point, func(messages []byte) (*inference.Ve
 	}
 }
 
-// This is the simulator of docs/reference/protocol.md. It knows the challenges, and nothing secret.
+// This is the simulator of docs/reference/protocol/inference.md. It knows the challenges, and nothing secret.
 func TestASimulatorNeedsNoRecords(t *testing.T) {
 	for _, f := range []*fixture{target(t), threeTables(t)} {
 		l := must(f.Layout())

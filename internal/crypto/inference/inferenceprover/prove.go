@@ -139,7 +139,7 @@ func (p *prover) stages() [][]func() error {
 	}
 }
 
-// prover writes one proof, in the order of docs/reference/protocol.md. Its steps fail only if
+// prover writes one proof, in the order of docs/reference/protocol/inference.md. Its steps fail only if
 // the workers' context ends.
 type prover struct {
 	*inference.Public

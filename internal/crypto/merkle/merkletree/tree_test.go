@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 )
 
-// naiveRoot follows docs/reference/protocol.md, and shares no code with the tree.
+// naiveRoot follows docs/reference/protocol/primitives.md, and shares no code with the tree.
 func naiveRoot(state map[string][]byte, depth int) merkle.Hash {
 	var halves = [2]map[string][]byte{{}, {}}
 	for key, value := range state {

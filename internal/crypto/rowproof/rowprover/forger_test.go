@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
 
-// forger is the prover's naive twin. It follows docs/reference/protocol.md term by term,
+// forger is the prover's naive twin. It follows docs/reference/protocol/row-proof.md term by term,
 // checks nothing, and takes any scalar for a count or a bit, so it also serves to
 // cheat. Its randomness is fixed, so that the vectors can be made again.
 type forger struct {

@@ -19,7 +19,7 @@ var update = flag.Bool("update", false, "rewrite the vectors in testdata")
 
 const vectorPath, halvedPath = "../testdata/vectors.json", "../testdata/vectors-2.json"
 
-// docs/reference/protocol.md describes this format.
+// docs/reference/protocol/row-proof.md describes this format.
 type vector struct {
 	Name        string             `json:"name"`
 	Hunts       string             `json:"hunts"`

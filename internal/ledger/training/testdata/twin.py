@@ -1,4 +1,4 @@
-"""Training without noise, as docs/reference/protocol.md gives it, on Python's unbounded integers.
+"""Training without noise, as docs/reference/protocol/training.md gives it, on Python's unbounded integers.
 
 Usage: twin.py JOB.json. Prints the last weights.
 """

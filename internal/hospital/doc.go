@@ -1,6 +1,6 @@
 // Package hospital is the program that a hospital runs beside its records.
 //
-// [Enrol] gives the ledger the records and policies that a [Config] lists, and [Run] reports on every model
+// [enrolment.Enrol] gives the ledger the records and policies that a [Config] lists, and [Run] reports on every model
 // and round of training that the ledger then asks it to. [Audit] shows, on the hospital's own
 // premises, that a past report was true, and [OwnResults] how a model did there.
 //

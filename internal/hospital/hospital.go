@@ -20,6 +20,13 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/version/datafolder"
 )
 
+// These are those of package settings.
+type (
+	Config    = settings.Config
+	Challenge = settings.Challenge
+	Training  = settings.Training
+)
+
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails, or the ledger forks or outgrows it:
 // other trouble is logged and waited out.
 //

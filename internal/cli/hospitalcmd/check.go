@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 )
 
 func (a *app) hospitalCheck() *cobra.Command {
@@ -28,17 +29,17 @@ It enrols nothing, and nothing about the records leaves this machine. Give the p
 		cfg.Patience = patience()
 		isOther := func(challenge string) bool { return len(args) > 0 && challenge != args[0] }
 		var (
-			pages     []*hospital.Page
-			exposures []*hospital.Exposure
+			pages     []*enrolment.Page
+			exposures []*enrolment.Exposure
 			result    any
 		)
 		if *noRecords {
-			pages, err = hospital.Pages(cmd.Context(), cfg)
-			pages = slices.DeleteFunc(pages, func(p *hospital.Page) bool { return isOther(p.Challenge) })
+			pages, err = enrolment.Pages(cmd.Context(), cfg)
+			pages = slices.DeleteFunc(pages, func(p *enrolment.Page) bool { return isOther(p.Challenge) })
 			result = pages
 		} else {
-			exposures, err = hospital.Assess(cmd.Context(), cfg)
-			exposures = slices.DeleteFunc(exposures, func(e *hospital.Exposure) bool { return e.Page == nil || isOther(e.Challenge) })
+			exposures, err = enrolment.Assess(cmd.Context(), cfg)
+			exposures = slices.DeleteFunc(exposures, func(e *enrolment.Exposure) bool { return e.Page == nil || isOther(e.Challenge) })
 			result = exposures
 		}
 		for _, e := range exposures {
@@ -61,7 +62,7 @@ It enrols nothing, and nothing about the records leaves this machine. Give the p
 	return cmd
 }
 
-func writePage(w io.Writer, name string, page *hospital.Page, exposures []*hospital.Exposure) {
+func writePage(w io.Writer, name string, page *enrolment.Page, exposures []*enrolment.Exposure) {
 	fmt.Fprintf(w, "What %s agrees to by enrolling in %s\n", name, page.Challenge)
 	for _, section := range page.Sections {
 		fmt.Fprintf(w, "\n%s\n", section.Heading)

@@ -14,6 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -28,7 +30,7 @@ func configFlag(cmd *cobra.Command) *string {
 }
 
 func readConfig(cmd *cobra.Command, path string) (*hospital.Config, error) {
-	cfg, err := hospital.ReadConfig(path)
+	cfg, err := settings.ReadConfig(path)
 	if err == nil {
 		cfg.Routes.Proxy = cmp.Or(cmd.Flag("proxy").Value.String(), cfg.Routes.Proxy)
 	}
@@ -101,7 +103,7 @@ New or corrected records, and a larger budget for training, need --accept with t
 		}
 		cfg.Patience = patience()
 		fingerprints := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(*accepted, " "), ",", " ")))
-		enrolments, err := hospital.Enrol(cmd.Context(), cfg, fingerprints, func(e *hospital.Exposure) {
+		enrolments, err := enrolment.Enrol(cmd.Context(), cfg, fingerprints, func(e *enrolment.Exposure) {
 			for _, note := range e.Notes {
 				a.Note("%s: %s.", e.Panel, note)
 			}
@@ -196,7 +198,7 @@ func (a *app) exclusions(cmd *cobra.Command, cfg *hospital.Config, replies []*do
 		}
 		record, err := view.Hospital(cfg.Name)
 		for _, duty := range record.GetDuties() {
-			if why := hospital.Exclusion(duty); why != "" {
+			if why := enrolment.Exclusion(duty); why != "" {
 				found = append(found, doctor.Finding{Check: "exposure", Verdict: doctor.Warn, Detail: duty.Panel + ": " + why})
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 )
 
 func (a *app) hospitalRejoin() *cobra.Command {
@@ -21,7 +22,7 @@ After a fork or a recovery, do so only if no score was lost: the ledger has forg
 	config, patience := configFlag(cmd), patienceFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, args []string, cfg *hospital.Config) error {
 		cfg.Patience = patience()
-		wasRetired, err := hospital.Rejoin(cmd.Context(), cfg, args[0])
+		wasRetired, err := enrolment.Rejoin(cmd.Context(), cfg, args[0])
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 )
 
 func (a *app) hospitalWithdraw() *cobra.Command {
@@ -21,7 +22,7 @@ It is in force at once, and needs no member for that. It succeeds once any repor
 node's next routine memo has put the withdrawal on the ledger, sealed, where it outlasts this machine. That takes about
 a minute at most. It takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
 	}
-	config, patience := configFlag(cmd), waitFlag(cmd, hospital.WithdrawalPatience, "wait for the withdrawal to be saved")
+	config, patience := configFlag(cmd), waitFlag(cmd, enrolment.WithdrawalPatience, "wait for the withdrawal to be saved")
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, ids []string, cfg *hospital.Config) error {
 		for i, id := range ids {
 			ids[i] = strings.TrimSpace(id)
@@ -30,7 +31,7 @@ a minute at most. It takes all of them or none, and is safe to run again. With n
 			}
 		}
 		cfg.Patience = patience()
-		withdrawals, err := hospital.Withdraw(cmd.Context(), cfg, ids)
+		withdrawals, err := enrolment.Withdraw(cmd.Context(), cfg, ids)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,7 +55,7 @@ func TestNoSetIsEnrolledUntilItsPageIsAccepted(t *testing.T) {
 	signed = page("--no-records")
 	ok(t, k.sets[0].Save(path))
 	out, _ := c.run("hospital", "check", "--config", n.Config(), "--json")
-	var found []hospital.Exposure
+	var found []enrolment.Exposure
 	if err := json.Unmarshal([]byte(out), &found); err != nil || len(found) != 1 || found[0].Fingerprint != signed {
 		t.Fatalf("with the records, it gives %v:\n%s", err, out)
 	}
@@ -84,7 +86,7 @@ func TestNoSetIsEnrolledUntilItsPageIsAccepted(t *testing.T) {
 	posts(func() {}, "--accept="+signed, false)
 	signed = page()
 	posts(func() {}, "--accept="+signed, true)
-	posts(func() { training.Teams, training.Epsilon = []string{hospital.AnyTeam}, 1 }, "--timeout=20s", true)
+	posts(func() { training.Teams, training.Epsilon = []string{settings.AnyTeam}, 1 }, "--timeout=20s", true)
 	posts(func() { training.AllowExactSums = true }, "--accept="+signed, false)
 	posts(func() { training.AllowExactSums, training.Epsilon = false, 4 }, "--accept="+signed, false)
 	posts(func() {}, "--accept="+page(), true)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -69,7 +70,7 @@ func TestAHospitalApprovesTeamsAndSeesItsOwnResults(t *testing.T) {
 	c := start(t, setup{tasks: []*task{k}})
 	strict := c.Hospitals[0]
 	approve := func(revision uint32, teams ...string) {
-		cfg, err := hospital.ReadConfig(strict.Config())
+		cfg, err := settings.ReadConfig(strict.Config())
 		ok(t, err)
 		cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, teams
 		ok(t, cfg.Write(strict.Config()))

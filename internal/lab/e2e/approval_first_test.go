@@ -11,6 +11,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -19,7 +21,7 @@ import (
 // approveOnly writes a hospital's list of teams for its first challenge.
 func (c *cluster) approveOnly(n *local.Node, teams ...local.Team) {
 	c.t.Helper()
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(c.t, err)
 	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, nil
 	for _, team := range teams {
@@ -90,7 +92,7 @@ func TestApprovalIsNotDroppedForWantOfATestSet(t *testing.T) {
 
 	n := c.Hospitals[0]
 	c.approveOnly(n, c.Teams[1])
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	cfg.AllowUnprovedModels, cfg.Challenges[0].Records = true, ""
 	ok(t, cfg.Write(n.Config()))
@@ -112,9 +114,9 @@ func TestALatecomerLooksForTeamsAgainJustBeforeItEnrols(t *testing.T) {
 
 	late := c.Hospitals[4]
 	c.approveOnly(late, c.Teams[1])
-	cfg, err := hospital.ReadConfig(late.Config())
+	cfg, err := settings.ReadConfig(late.Config())
 	ok(t, err)
-	_, err = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {
+	_, err = enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) {
 		ok(t, c.Client.Open(c.ctx, "sepsis"))
 		c.submitAs(0, k.linear(0))
 	})
@@ -140,14 +142,14 @@ func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	ok(t, c.Admit(c.ctx))
 	strict := c.Hospitals[4]
 	c.approveOnly(strict, c.Teams[1])
-	cfg, err := hospital.ReadConfig(strict.Config())
+	cfg, err := settings.ReadConfig(strict.Config())
 	ok(t, err)
 	path := filepath.Join(strict.Folder, "pipe.csv")
 	cfg.AddTraining("sepsis", hospital.Training{Records: path})
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_, _ = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) { _ = syscall.Mkfifo(path, 0o600) })
+		_, _ = enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) { _ = syscall.Mkfifo(path, 0o600) })
 	}()
 	var pipe *os.File
 	c.await(func() (err error) {

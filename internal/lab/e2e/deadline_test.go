@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 )
 
@@ -43,7 +43,7 @@ func TestAReportThatCrawlsUpANarrowLineMissesNoDeadline(t *testing.T) {
 	const narrow, packet, seconds = 3, 1500, 25
 	k := newTask("sepsis", 15).withDefaults()
 	c := layOut(t, setup{tasks: []*task{k}})
-	cfg, err := hospital.ReadConfig(c.Hospitals[narrow].Config())
+	cfg, err := settings.ReadConfig(c.Hospitals[narrow].Config())
 	ok(t, err)
 	uplink, carried := rate.NewLimiter(rate.Inf, packet), new(atomic.Int64)
 	cfg.Routes.API = map[string]string{}

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -204,7 +204,7 @@ func TestAHospitalWhoseRecordsChangedRefusesToReport(t *testing.T) {
 
 // seedsOf opens the notes of a hospital's reports on some scores that cover every seat.
 func (c *cluster) seedsOf(k *task, n *local.Node, scored []submission) map[[32]byte]bool {
-	cfg, seeds := lt.Must(hospital.ReadConfig(n.Config())), map[[32]byte]bool{}
+	cfg, seeds := lt.Must(settings.ReadConfig(n.Config())), map[[32]byte]bool{}
 	spec, _, err := c.Client.Challenge(c.ctx, k.file.Name)
 	ok(c.t, err)
 	loader := recordset.NewLoader(lt.Must(identity.ReadKey(cfg.Key)), c.Trust.ID, 1, c.t.TempDir(), new(atomic.Int64))

@@ -25,6 +25,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/draw"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
@@ -152,7 +153,7 @@ func (r *drawnRun) upgradeAndOpen() {
 			cfg.AllowUnprovedModels, cfg.AllowLookAlikeRecords, cfg.OneRowPerPatient = true, true, true
 			for _, c := range r.challenges {
 				listed := hospital.Challenge{Name: c.spec.Name, Records: lt.Must(c.plan().Records(h, n.Folder))}
-				listed.AllowExactCounts, listed.UnusualColumns = c.spec.Noise == nil, []string{hospital.AnyColumn}
+				listed.AllowExactCounts, listed.UnusualColumns = c.spec.Noise == nil, []string{settings.AnyColumn}
 				cfg.Challenges = append(cfg.Challenges, listed)
 			}
 		})

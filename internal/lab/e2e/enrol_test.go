@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/relay"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -20,7 +22,7 @@ import (
 // editSettings changes a hospital's file, and returns what it then says.
 func (c *cluster) editSettings(n *local.Node, edit func(*hospital.Config)) *hospital.Config {
 	c.t.Helper()
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(c.t, err)
 	edit(cfg)
 	ok(c.t, cfg.Write(n.Config()))
@@ -30,7 +32,7 @@ func (c *cluster) editSettings(n *local.Node, edit func(*hospital.Config)) *hosp
 // accepting returns the flag with which a script accepts all of a hospital's pages.
 func (c *cluster) accepting(n *local.Node) string {
 	c.t.Helper()
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(c.t, err)
 	return "--accept=" + strings.Join(local.Fingerprints(c.ctx, cfg), ",")
 }
@@ -60,7 +62,7 @@ func TestOnlyTheCommandEnrolsAndItsListOfTeamsHoldsWhenItReturns(t *testing.T) {
 	part.Features, part.Labels, part.IDs = part.Features[:30*features], part.Labels[:30], part.IDs[:30]
 	ok(t, errors.Join(part.Save(path), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)), n.Start()))
 	c.awaitLog(n, "these records are not enrolled")
-	_, err = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) { ok(t, os.WriteFile(path, whole, 0o600)) })
+	_, err = enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) { ok(t, os.WriteFile(path, whole, 0o600)) })
 	if sets := c.enrolledSets(n); sets != 0 || !strings.Contains(fmt.Sprint(err), "may still be being written") {
 		t.Fatalf("%d sets are enrolled, and the command gave %v", sets, err)
 	}
@@ -89,7 +91,7 @@ func TestANewListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_, _ = hospital.Enrol(c.ctx, cfg, nil, nil)
+		_, _ = enrolment.Enrol(c.ctx, cfg, nil, nil)
 	}()
 	var pipe *os.File
 	c.await(func() (err error) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -57,7 +57,7 @@ func TestAHospitalThatIsAwayStillRequiresItsApproval(t *testing.T) {
 	k := newTask("sepsis", 5).withNoise(3, 20)
 	c := start(t, setup{tasks: []*task{k}})
 	strict := c.Hospitals[0]
-	cfg, err := hospital.ReadConfig(strict.Config())
+	cfg, err := settings.ReadConfig(strict.Config())
 	ok(t, err)
 	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, []string{c.Teams[0].Name}
 	ok(t, cfg.Write(strict.Config()))

@@ -21,7 +21,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -190,7 +190,7 @@ func TestRecordsThatAreSaidToBeEnrolledAreEnrolled(t *testing.T) {
 	ok(t, c.StartMembers(c.ctx))
 	ok(t, c.Admit(c.ctx))
 	liar, n, right, wrong := c.startParrot(), c.Hospitals[0], k.sets[0], k.sets[1]
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	enrol := func(set *records.Set) (said string) {
 		ok(t, set.Save(cfg.Challenges[0].Records))

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -145,7 +146,7 @@ func (c *cluster) skipToward(then time.Time) (due time.Time) {
 // giveFinalRecords gives each hospital its two sets of records for the challenge.
 func (c *cluster) giveFinalRecords(public, blind *task) {
 	for h, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(c.t, err)
 		cfg.AllowExactCounts = true
 		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: filepath.Join(n.Folder, "test.csv"), FinalRecords: filepath.Join(n.Folder, "final.parquet")}}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/golden"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
@@ -125,7 +126,7 @@ func (c goldenRun) playReuse(first *task) {
 	c.admitFile(later.file)
 	for h, set := range later.sets {
 		n := c.Hospitals[h]
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(c.t, err)
 		path := filepath.Join(n.Folder, "reuse.csv")
 		ok(c.t, set.Save(path))
@@ -165,7 +166,7 @@ func (c goldenRun) playAbsenceAndLie(k *task) {
 func (c goldenRun) playFinalAndTraining() {
 	public, blind, training := small(newTask("sepsis", 5)), newTask("sepsis-final", 5), newTask("sepsis-training", 5)
 	for h, n := range c.Hospitals[:5] {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(c.t, err)
 		save := func(k *task) string {
 			path := filepath.Join(n.Folder, k.file.Name+".csv")
@@ -174,7 +175,7 @@ func (c goldenRun) playFinalAndTraining() {
 		}
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "sepsis", Records: save(public), FinalRecords: save(blind)})
 		cfg.AllowExactCounts = true
-		cfg.AddTraining("sepsis", hospital.Training{Records: save(training), Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
+		cfg.AddTraining("sepsis", hospital.Training{Records: save(training), Teams: []string{settings.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 		ok(c.t, cfg.Write(n.Config()))
 	}
 	file := public.file

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/hospital/history"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -20,7 +21,7 @@ func TestNoReportLeavesBeforeItsHospitalsWitnessKnowsOfTheTally(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	c.Hospitals[0].Stop()
-	cfg := lt.Must(hospital.ReadConfig(c.Hospitals[0].Config()))
+	cfg := lt.Must(settings.ReadConfig(c.Hospitals[0].Config()))
 	witness := original.WitnessPath(cfg.Witness, cfg.Key, lt.Must(identity.ReadKey(cfg.Key)).Public(), c.Client.Trust().ID)
 	var (
 		firstSeen sync.Map // the hashes of its reports

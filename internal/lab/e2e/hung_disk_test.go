@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member"
@@ -23,7 +23,7 @@ func TestHealthFailsWhileADiskHangs(t *testing.T) {
 	m, h := c.Members[0], c.Hospitals[0]
 	memberSettings, err := member.ReadConfig(m.Config())
 	ok(t, err)
-	hospitalSettings, err := hospital.ReadConfig(h.Config())
+	hospitalSettings, err := settings.ReadConfig(h.Config())
 	ok(t, err)
 	monitors := map[*local.Node]*string{m: &memberSettings.Monitor, h: &hospitalSettings.Monitor}
 	for _, address := range monitors {

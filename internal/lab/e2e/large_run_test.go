@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -62,7 +62,7 @@ func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 	}
 	c := layOut(t, setup{tasks: []*task{slow, table}, patience: 5 * time.Minute})
 	for _, n := range c.Hospitals[:3] {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Cores, cfg.HeavyModelsMiB = 1, 200
 		ok(t, cfg.Write(n.Config()))

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
@@ -79,9 +81,9 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 	}
 	expect := func(why string, h int, ready bool) {
 		t.Helper()
-		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
+		cfg, err := settings.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
-		enrolments, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
+		enrolments, err := enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) {})
 		if (err == nil) != ready || (len(enrolments) == 1) != ready || (err != nil && !strings.Contains(err.Error(), "were retired")) {
 			t.Errorf("%s, a hospital is ready for %v, with the error %v", why, enrolments, err)
 		}
@@ -131,7 +133,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 	n, lost := c.Hospitals[3], newTask("lost", 5).withNoise(1, 16)
 	n.Stop()
 	lose(n)
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	cfg.AllowUnprovedModels = true
 	cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "lost", Records: filepath.Join(n.Folder, "lost.csv")})

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
@@ -132,7 +133,7 @@ func (c *cluster) holdReports() (held *atomic.Int64, letGo, stop func()) {
 	})
 	for _, n := range c.Hospitals {
 		n.Kill()
-		cfg := lt.Must(hospital.ReadConfig(n.Config()))
+		cfg := lt.Must(settings.ReadConfig(n.Config()))
 		running.Go(func() {
 			if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), hold, hospital.WithOutbox(1<<30)); err != nil {
 				c.t.Error(err)

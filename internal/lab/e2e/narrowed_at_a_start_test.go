@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -20,7 +21,7 @@ func TestAJobThatBothPoliciesAllowOutlastsAStart(t *testing.T) {
 	ok(t, err)
 	id := fmt.Sprintf("%x", job.ID)
 
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	startOn := func(teams, jobs []string) {
 		t.Helper()

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
@@ -45,7 +45,7 @@ func TestRecordsThatServedFromALostDiskAreNotEnrolledAgainAfterAFork(t *testing.
 
 	n := c.Hospitals[0]
 	listAs := func(name string, report *bool) {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Challenges[0].Name, cfg.Challenges[0].Report = name, report
 		ok(t, cfg.Write(n.Config()))

@@ -61,7 +61,7 @@ func (c *cluster) noiseKeyOf(n *local.Node, number uint64) *identity.Key {
 	name := form.ChallengeOf(t.Panel)
 	view, err = c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
 	ok(c.t, err)
-	listed := lt.Must(settings.Listings(lt.Must(hospital.ReadConfig(n.Config())).Joined()))
+	listed := lt.Must(settings.Listings(lt.Must(settings.ReadConfig(n.Config())).Joined()))
 	l := listed[slices.IndexFunc(listed, func(l settings.Listing) bool { return l.Panel == t.Panel })]
 	schema := challenge.SchemaOn(t.Panel, lt.Must(view.Challenge(name)).Spec)
 	schema.Scratch = c.t.TempDir()
@@ -235,7 +235,7 @@ func TestNoiseIsDrawnOnceThroughLostDisksLiesAndAChangeOfMembers(t *testing.T) {
 			stop()
 		})
 		withhold := hospital.WithRequests(func(context.Context, int, *wire.Request) (*wire.Request, error) { return nil, errors.New("withheld") })
-		ok(t, hospital.Run(ctx, lt.Must(hospital.ReadConfig(victim.Config())), slog.New(slog.DiscardHandler), note, withhold))
+		ok(t, hospital.Run(ctx, lt.Must(settings.ReadConfig(victim.Config())), slog.New(slog.DiscardHandler), note, withhold))
 		return <-noises
 	}
 	victim.Kill()
@@ -284,7 +284,7 @@ func TestAHospitalIsToldItsExposureAndKeepsToItsLimits(t *testing.T) {
 	c := startWith(t, setup{tasks: []*task{noisy, exact}}, 5)
 	late := c.Hospitals[5]
 	settings := func(edit func(*hospital.Config)) {
-		cfg, err := hospital.ReadConfig(late.Config())
+		cfg, err := settings.ReadConfig(late.Config())
 		ok(t, err)
 		edit(cfg)
 		ok(t, cfg.Write(late.Config()))

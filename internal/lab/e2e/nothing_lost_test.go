@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -109,7 +109,7 @@ func TestATeamIsToldWhichHospitalsHaveRetiredItsChallenge(t *testing.T) {
 	c.moveAllMembers()
 	c.wipe(c.Hospitals[0])
 	report := func(reports bool) {
-		cfg := lt.Must(hospital.ReadConfig(c.Hospitals[1].Config()))
+		cfg := lt.Must(settings.ReadConfig(c.Hospitals[1].Config()))
 		cfg.Challenges[0].Report = &reports
 		ok(t, cfg.Write(c.Hospitals[1].Config()))
 	}

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
@@ -23,7 +23,7 @@ func TestEnrolOnAnOldCopySaysWhatItRetired(t *testing.T) {
 	for h, n := range c.Hospitals[:2] {
 		c.list(h, later)
 		if h == 1 {
-			cfg, err := hospital.ReadConfig(n.Config())
+			cfg, err := settings.ReadConfig(n.Config())
 			ok(t, err)
 			cfg.Challenges[0].Report = new(true)
 			ok(t, cfg.Write(n.Config()))

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -47,7 +47,7 @@ func startOnOneCoreEach(t *testing.T, k *task) *cluster {
 	t.Helper()
 	c := layOut(t, setup{tasks: []*task{k}, patience: 20 * time.Minute})
 	for _, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Cores, n.Wrapper = 1, rogue.Command
 		ok(t, cfg.Write(n.Config()))

@@ -4,13 +4,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 )
 
 func TestEnrollingInOnlySomeChallengesPrintsTheErrorAsJSON(t *testing.T) {
 	c := startWith(t, setup{tasks: []*task{newTask("sepsis", 6)}}, 5)
 	path := c.Hospitals[5].Config()
-	cfg, err := hospital.ReadConfig(path)
+	cfg, err := settings.ReadConfig(path)
 	ok(t, err)
 	unknown := cfg.Challenges[0]
 	unknown.Name = "unknown"

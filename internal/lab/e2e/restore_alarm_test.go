@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -33,9 +35,9 @@ func (c *cluster) moveAllMembers() {
 
 // readyFor returns the sets that a stopped hospital would report on, as "challenge/use", and what it says of the others.
 func (c *cluster) readyFor(n *local.Node) (sets string, _ error) {
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(c.t, err)
-	enrolments, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
+	enrolments, err := enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) {})
 	for _, e := range enrolments {
 		sets += fmt.Sprintf("%s/%s ", e.Challenge, e.Use)
 	}
@@ -45,7 +47,7 @@ func (c *cluster) readyFor(n *local.Node) (sets string, _ error) {
 // list adds a task to the settings of one hospital.
 func (c *cluster) list(h int, k *task) {
 	n := c.Hospitals[h]
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(c.t, err)
 	path := filepath.Join(n.Folder, k.file.Name+".csv")
 	cfg.AllowUnprovedModels, cfg.Challenges = true, append(cfg.Challenges, hospital.Challenge{Name: k.file.Name, Records: path})
@@ -96,13 +98,13 @@ func TestWhatAHospitalRetiresAfterARestoreThatLostNothing(t *testing.T) {
 
 // The challenge has exact counts, but its training sets have budgets, which a restore may have forgotten.
 func TestATrainingSetThatIsListedOnlyLaterIsRetiredToo(t *testing.T) {
-	c := startTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
+	c := startTrial(t, "cancer", hospital.Training{Teams: []string{settings.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 	each(c.Hospitals, (*local.Node).Stop)
 	c.moveAllMembers()
 	n := c.Hospitals[0]
-	whole, err := hospital.ReadConfig(n.Config())
+	whole, err := settings.ReadConfig(n.Config())
 	ok(t, err)
-	short, err := hospital.ReadConfig(n.Config())
+	short, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	short.Challenges[0].Training = hospital.Training{}
 	ok(t, errors.Join(os.RemoveAll(n.Data()), short.Write(n.Config())))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 )
 
 // Of eleven hospitals, the last offers only some of its patients to the later challenge, and the first has lost its disk.
@@ -29,7 +30,7 @@ func TestALaterChallengeUsesTheSameRecords(t *testing.T) {
 	c.wipe(c.Hospitals[0])
 	join := func(h int, set *records.Set) {
 		n := c.Hospitals[h]
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Challenges = append(cfg.Challenges[:1], hospital.Challenge{Name: "stay", Records: filepath.Join(n.Folder, "stay.csv"), Limits: cfg.Challenges[0].Limits})
 		ok(t, set.Save(cfg.Challenges[1].Records))

@@ -10,7 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
@@ -26,7 +27,7 @@ func TestAHospitalOnASlowLinkFetchesTheSampleAndEnrols(t *testing.T) {
 	ok(t, c.StartMembers(c.ctx))
 	ok(t, c.Admit(c.ctx))
 
-	cfg, err := hospital.ReadConfig(c.Hospitals[0].Config())
+	cfg, err := settings.ReadConfig(c.Hospitals[0].Config())
 	ok(t, err)
 	downlink, carried := rate.NewLimiter(rate.Limit(sample.Size()/30), 16<<10), new(atomic.Int64)
 	cfg.Routes.API = map[string]string{}
@@ -35,7 +36,7 @@ func TestAHospitalOnASlowLinkFetchesTheSampleAndEnrols(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Minute)
 	defer cancel()
-	_, err = hospital.Enrol(ctx, cfg, local.Fingerprints(ctx, cfg), func(*hospital.Exposure) {})
+	_, err = enrolment.Enrol(ctx, cfg, local.Fingerprints(ctx, cfg), func(*enrolment.Exposure) {})
 	t.Logf("the sample has %d kB, and the link carried %d kB", sample.Size()>>10, carried.Load()>>10)
 	ok(t, err)
 }

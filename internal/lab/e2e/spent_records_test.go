@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -33,7 +35,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 		return hospital.Challenge{Name: name, Records: path, Report: report}
 	}
 	list := func(h int, challenges ...hospital.Challenge) *hospital.Config {
-		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
+		cfg, err := settings.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
 		cfg.Challenges, cfg.AllowExactCounts, cfg.AllowUnprovedModels = challenges, true, true
 		ok(t, cfg.Write(c.Hospitals[h].Config()))
@@ -67,7 +69,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	yes, no := new(true), new(false)
 	wantSeats := func(why string, cfg *hospital.Config, refusal string, want ...string) {
 		t.Helper()
-		enrolments, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
+		enrolments, err := enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) {})
 		var got []string
 		for _, e := range enrolments {
 			got = append(got, e.Challenge)
@@ -79,7 +81,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	follow := func(h int, meetsTheFork bool, challenges ...hospital.Challenge) *hospital.Config {
 		cfg := list(h, challenges...)
 		if meetsTheFork {
-			if _, err := hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), nil); wire.ReasonOf(err) != wire.Reason_REASON_FORK {
+			if _, err := enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), nil); wire.ReasonOf(err) != wire.Reason_REASON_FORK {
 				t.Fatalf("hospital %d met no fork: %v", h, err)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 )
 
 // The last hospital has 120 of the 145 records in which b is under 0.
@@ -49,7 +50,7 @@ func TestAnOrganiserLearnsBeforeTheOpeningThatALaterChallengeWouldWait(t *testin
 	later.file.SameRecordsAs, later.file.Subgroups = "sepsis", []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	c.admitFile(later.file)
 	for _, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "stay", Records: cfg.Challenges[0].Records, Limits: cfg.Challenges[0].Limits})
 		ok(t, cfg.Write(n.Config()))

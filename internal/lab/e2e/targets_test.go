@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -211,7 +212,7 @@ func (c *cluster) checkTables(records string, id []byte, s *score.Score) {
 		ofSums = errorWidths(s)
 	}
 	want := c.withTheirNoise(s, func(h int) (counts []uint64) {
-		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
+		cfg, err := settings.ReadConfig(c.Hospitals[h].Config())
 		ok(c.t, err)
 		own, err := hospital.OwnResults(c.ctx, cfg, [][]byte{id})
 		ok(c.t, err)
@@ -368,7 +369,7 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 	ok(t, c.StartMembers(c.ctx))
 	ok(t, c.Admit(c.ctx))
 	for h, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		ok(t, err)
 		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: c.write(n.Name+".csv", csvOf("open", h)), FinalRecords: c.write(n.Name+"-final.csv", csvOf("final", h))}}
 		ok(t, cfg.Write(n.Config()))

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
@@ -59,7 +60,7 @@ func TestAJobLearnsFromGapsAndCategoriesAndItsModelIsProved(t *testing.T) {
 		},
 		Records: func(h int, _ string) (string, error) { return tests[h], nil },
 		Training: func(h int, _ string) (hospital.Training, error) {
-			return hospital.Training{Records: trainings[h], Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6}, nil
+			return hospital.Training{Records: trainings[h], Teams: []string{settings.AnyTeam}, Epsilon: 8, Delta: 1e-6}, nil
 		},
 	}}})}
 	ok(t, c.Up(c.ctx, nil))

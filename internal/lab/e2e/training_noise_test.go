@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -19,7 +20,7 @@ import (
 // The first hospital sends the most noise that it can on every count. Each sum must be the gradients in the clear plus
 // the one draw that the hospitals' keys give, with the coin's signs, through a lost disk, a handover and a restart of every member.
 func TestEachRoundHasOneDrawOfNoiseWhoseSignsACoinPicks(t *testing.T) {
-	c := layOutTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
+	c := layOutTrial(t, "cancer", hospital.Training{Teams: []string{settings.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 	cheat := c.Hospitals[0]
 	cheat.Wrapper = rogue.Command
 	ok(t, rogue.Tell(cheat.Folder, rogue.Skew))

@@ -17,6 +17,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -65,7 +67,7 @@ func layOutTrialWith(t *testing.T, name string, policy hospital.Training, infere
 	return &trial{c, d, team}
 }
 
-var exactSums = hospital.Training{Teams: []string{hospital.AnyTeam}, AllowExactSums: true}
+var exactSums = hospital.Training{Teams: []string{settings.AnyTeam}, AllowExactSums: true}
 
 func (c *trial) plan(f *jobfile.File) *training.Plan {
 	plan, err := f.Plan(c.Challenges[0])
@@ -250,7 +252,7 @@ func TestABudgetOutlivesTheDiskAndBadJobsAreRefused(t *testing.T) {
 	c.restart(c.Hospitals...)
 	c.wantFailure("at 10, too little of the privacy budget is left", noisy("second", 3.5, 2))
 	out, _ := c.run("hospital", "enrol", "--config", c.Hospitals[0].Config(), "--json")
-	var enrolments []hospital.Enrolment
+	var enrolments []enrolment.Enrolment
 	ok(t, json.Unmarshal([]byte(out), &enrolments))
 	if spent := enrolments[1].EpsilonSpent; spent == nil || *spent < 3.5 || *spent > 4 {
 		t.Errorf("the hospital reads back %s", out)
@@ -260,7 +262,7 @@ func TestABudgetOutlivesTheDiskAndBadJobsAreRefused(t *testing.T) {
 	}
 
 	// An operator withdraws a running hospital.
-	cfg, err := hospital.ReadConfig(c.Hospitals[0].Config())
+	cfg, err := settings.ReadConfig(c.Hospitals[0].Config())
 	ok(t, err)
 	cfg.Challenges[0].Training = hospital.Training{}
 	ok(t, cfg.Write(c.Hospitals[0].Config()))
@@ -281,10 +283,10 @@ func TestABudgetOutlivesTheDiskAndBadJobsAreRefused(t *testing.T) {
 func TestATrainingSetMustNotOverlapATestSet(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
-	cfg, err := hospital.ReadConfig(c.Hospitals[0].Config())
+	cfg, err := settings.ReadConfig(c.Hospitals[0].Config())
 	ok(t, err)
 	cfg.Challenges[0].Training = hospital.Training{Records: cfg.Challenges[0].Records}
-	_, err = hospital.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*hospital.Exposure) {})
+	_, err = enrolment.Enrol(c.ctx, cfg, local.Fingerprints(c.ctx, cfg), func(*enrolment.Exposure) {})
 	if err == nil || !strings.Contains(err.Error(), "shares records with") {
 		t.Errorf("got %v", err)
 	}
@@ -292,9 +294,9 @@ func TestATrainingSetMustNotOverlapATestSet(t *testing.T) {
 
 // An operator withdraws a team and turns exact sums off, and the hospital is then restored with its earlier settings.
 func TestARestoreAllowsNoTrainingThatWasWithdrawn(t *testing.T) {
-	c := startTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6, AllowExactSums: true})
+	c := startTrial(t, "cancer", hospital.Training{Teams: []string{settings.AnyTeam}, Epsilon: 8, Delta: 1e-6, AllowExactSums: true})
 	n := c.Hospitals[0]
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	old := cfg.Challenges[0].Training
 	posted := func(revision uint32) (consent *wire.Consent) {

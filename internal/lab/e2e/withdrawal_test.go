@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -278,7 +279,7 @@ func TestTheMemosOfAHospitalThatCannotReportDoNotEndItsAbsence(t *testing.T) {
 		}
 		return err
 	})
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	ok(t, err)
 	ok(t, errors.Join(os.Remove(cfg.Challenges[0].Records), n.Start()))
 	c.await(func() error {

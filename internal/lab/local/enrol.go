@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -51,7 +53,7 @@ func (c *Consortium) Enrol(ctx context.Context, hospitals ...*Node) error {
 const fewestEnrolling = 16
 
 func (n *Node) enrol(ctx context.Context, isLeftOut func(hospital.Challenge) bool) error {
-	cfg, err := hospital.ReadConfig(n.Config())
+	cfg, err := settings.ReadConfig(n.Config())
 	if err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ func (n *Node) enrol(ctx context.Context, isLeftOut func(hospital.Challenge) boo
 		return n.Start()
 	}
 	cfg.Patience = time.Hour // ctx says when to give up
-	enrolments, err := hospital.Enrol(ctx, cfg, Fingerprints(ctx, cfg), func(*hospital.Exposure) {})
+	enrolments, err := enrolment.Enrol(ctx, cfg, Fingerprints(ctx, cfg), func(*enrolment.Exposure) {})
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
@@ -69,7 +71,7 @@ func (n *Node) enrol(ctx context.Context, isLeftOut func(hospital.Challenge) boo
 	}
 	return poll(ctx, func() (string, error) {
 		log, err := os.ReadFile(n.Log())
-		if bytes.Count(log, []byte(hospital.Ready)) < len(enrolments) {
+		if bytes.Count(log, []byte(enrolment.Ready)) < len(enrolments) {
 			return fmt.Sprintf("%s to read its records; see %s", n.Name, n.Log()), err
 		}
 		return "", err
@@ -79,7 +81,7 @@ func (n *Node) enrol(ctx context.Context, isLeftOut func(hospital.Challenge) boo
 // Fingerprints returns those of a hospital's pages, as a script gets them from "hospital check --no-records". The lab's operator accepts them all.
 // It leaves out any page that cannot be written, since enrolling then says why.
 func Fingerprints(ctx context.Context, cfg *hospital.Config) (all []string) {
-	pages, _ := hospital.Pages(ctx, cfg)
+	pages, _ := enrolment.Pages(ctx, cfg)
 	for _, page := range pages {
 		all = append(all, page.Fingerprint)
 	}
@@ -90,7 +92,7 @@ func Fingerprints(ctx context.Context, cfg *hospital.Config) (all []string) {
 func (c *Consortium) StartHospitals(ctx context.Context) error {
 	joined, trains := map[string][]*Node{}, map[*Node][]string{}
 	for _, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
+		cfg, err := settings.ReadConfig(n.Config())
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -147,7 +148,7 @@ func (r *Rehearsal) Refusals(ctx context.Context) (_ *Refusals, err error) {
 	defer checking.End()
 	seats := map[string][]*wire.Seat{}
 	for i, name := range r.hospitals {
-		f, err := hospital.Foresee(ctx, r.spec, sample, hospital.Challenge{
+		f, err := enrolment.Foresee(ctx, r.spec, sample, hospital.Challenge{
 			Name: r.spec.Name, Records: r.path(i, ""), FinalRecords: r.path(i, "final"), Training: hospital.Training{Records: r.path(i, "training")},
 		})
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -105,7 +106,7 @@ func LayOutSample(dir, binary string, sizes Sizes, others ...Challenge) (*Consor
 
 // enrolAnyRecords is for a rehearsal, in which one person holds every hospital's records and so has nothing to hide.
 func enrolAnyRecords(_ *Consortium, _ int, cfg *hospital.Config) error {
-	cfg.UnusualColumns = []string{hospital.AnyColumn}
+	cfg.UnusualColumns = []string{settings.AnyColumn}
 	return nil
 }
 

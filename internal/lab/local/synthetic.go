@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -49,7 +50,7 @@ const TrainingDelta = 1e-6
 
 // generous is the policy of a hospital that is there to be tried out. No real one should copy it.
 func generous(records string) hospital.Training {
-	return hospital.Training{Records: records, Teams: []string{hospital.AnyTeam}, Epsilon: privacy.MaxEpsilon, Delta: TrainingDelta, AllowExactSums: true}
+	return hospital.Training{Records: records, Teams: []string{settings.AnyTeam}, Epsilon: privacy.MaxEpsilon, Delta: TrainingDelta, AllowExactSums: true}
 }
 
 // SyntheticTraining returns a [Challenge]'s Training, for the world's training sets.

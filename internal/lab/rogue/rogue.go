@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/member"
@@ -131,7 +132,7 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 
 // RunHospital is [hospital.Run] on a settings file.
 func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
-	cfg, err := hospital.ReadConfig(config)
+	cfg, err := settings.ReadConfig(config)
 	if err != nil {
 		return err
 	}

@@ -120,9 +120,9 @@ func TestATeamIsToldWhichModelCountsInASealedFinal(t *testing.T) {
 		t.Helper()
 		c.expect(words, "submit", c.write(fmt.Sprint(number, ".onnx"), k.linear(number).file), "--challenge", "sepsis", "--key", c.teamKey(0), "--sample", sample, "--wait", "--force")
 	}
-	submit("it counts in the final, as the team's latest, and is scored there at the close, on "+closes.UTC().Format("2006-01-02 15:04"), 1)
+	submit("it counts in the final, as the team's latest single model, and is scored there at the close, on "+closes.UTC().Format("2006-01-02 15:04"), 1)
 	submit("it counts in the final", 2)
-	submit("it does not count in the final: submission 2 does, as the team's latest", 1)
+	submit("it does not count in the final: submission 2 does, as the team's latest single model", 1)
 	c.expect("sends submission 1", "final", "choose", "1", "--key", c.teamKey(0))
 	submit("submission 1 is the team's entry for the final, and this is submission 3", 3)
 	c.expect("has no score yet", "receipt", "1")

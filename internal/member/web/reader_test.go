@@ -101,11 +101,36 @@ func TestAComparisonGivesItsResultFirstAndInWords(t *testing.T) {
 	}
 	browser.Shot("pair")
 	m.omits(fmt.Sprint("/submissions/", number), "balanced_accuracy")
+}
 
+func TestAComparisonIsFoundAndNumberedAndNoEarlierModelIsCalledTheLatest(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, lt.New(1))
+	spec := m.Spec("flu")
+	spec.ClosesMs, spec.FinalPatienceMs = lt.Founded.Add(time.Hour).UnixMilli(), 600_000
+	m.Launch(spec, slices.Repeat([]uint64{200}, 5), "ada", "bob")
+	m.Score("bob", "flu", "single")
+	compare := func(title string) {
+		number := m.saveAs(title, &wire.Bins{Pair: true, Second: new(wire.Bins)})
+		m.Collect(number)
+		m.Publish(number)
+	}
+	compare("two")
+
+	browser := m.inBrowser("/challenges/flu?q=ada")
+	browser.Await("#score-2", "two, submission\u00a02")
 	if rows := m.get("/challenges/flu?q=ada", http.StatusOK).rows(); len(rows) != 1 {
 		t.Errorf("a search for a team with only a comparison finds %q", rows)
 	}
-	m.says("/teams/ada", http.StatusOK, "two flu, submission 2")
+
+	m.Score("ada", "flu", "one")
+	compare("two more")
+	browser = m.inBrowser("/teams/ada")
+	browser.Await("#submission-4", "flu, submission\u00a04")
+	browser.Await("#final-flu", "Submission 3 is")
+	if words := webtest.Eval[string](browser, `document.querySelector("#final-flu").innerText`); !strings.Contains(words, "latest single model") {
+		t.Errorf("after a comparison, the page says %q", words)
+	}
 }
 
 func TestTheBetterModelOfAPairIsNamedWhicheverWayItsFigureRuns(t *testing.T) {

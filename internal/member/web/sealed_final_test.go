@@ -21,7 +21,7 @@ func TestPagesFollowASealedFinalFromEntryToRank(t *testing.T) {
 	m.says("/challenges/flu", http.StatusOK, "The final starts at the close", "submissions are only saved", "2 teams so far")
 	m.says("/challenges/flu/about", http.StatusOK, "Saved, and not scored before the close", "shared equally among the finalists")
 	m.says("/submissions/1", http.StatusOK, "It does not count in the final: submission 2 does")
-	m.says("/submissions/2", http.StatusOK, "It counts in the final, as the team's latest, and is scored there at the close, on 2030-03-01")
+	m.says("/submissions/2", http.StatusOK, "It counts in the final, as the team's latest single model, and is scored there at the close, on 2030-03-01")
 	m.says("/teams/ada", http.StatusOK, "Submission 2 is the team’s entry for the final of flu", "Entered")
 
 	m.BlockAt(spec.ClosesMs, m.NextProposer())

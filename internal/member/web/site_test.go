@@ -164,7 +164,7 @@ func TestAFinalHasItsOwnBoard(t *testing.T) {
 	m.Save("idle", "flu", "late entry")
 	m.says("/", http.StatusOK, "closes 1 Mar 2030, 13:00 UTC")
 	m.says("/challenges/flu/final", http.StatusOK, "The final starts at the close", "2 teams so far")
-	m.says("/teams/ada", http.StatusOK, "Submission 2 is the team’s entry for the final of flu . It counts in the final, as the team's latest")
+	m.says("/teams/ada", http.StatusOK, "Submission 2 is the team’s entry for the final of flu . It counts in the final, as the team's latest single model")
 	m.Accept(m.Choose("ada", 1, 1))
 	m.Block() // which shows that the choice was in time
 	m.says("/teams/ada", http.StatusOK, "Submission 1 is the team’s entry for the final of flu . It counts in the final, as the team's choice")

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/rowproof"
 )
 
-// Each test carries out one attack of docs/reference/protocol/row-proof.md, "Ways to get it wrong":
+// Each test carries out one attack on the proof of docs/reference/protocol/row-proof.md:
 // first against a careless verifier or prover, where it must work, then against ours.
 
 func (f *forger) item(report []byte) rowproof.Item {

@@ -66,7 +66,7 @@ func convertWith(file []byte, bins *binning.Bins) (*intmodel.Model, error) {
 	return m.Integer, nil
 }
 
-// The numbers here were worked out by hand from docs/reference/models.md. The multiplier is 100, so the weights are 3 (or a little
+// The numbers here were worked out by hand from docs/reference/protocol/earlier-versions.md. The multiplier is 100, so the weights are 3 (or a little
 // more, in a float32) and −0.25, and the bias 100. The bound is about 100 + 3·80 + 0.25·400 = 440, which is below 2^9.
 // The largest integer, 400, has 9 bits, so the exponent is 9 + 24 − 9 = 24. The integers then have the common factor 2.
 func TestThePublishedRule(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 const vectorsFile = "testdata/vectors.json"
 
-// A vector is a file with a challenge's terms, and what the rule makes of it. docs/reference/models.md describes the fields.
+// A vector is a file with a challenge's terms, and what the rule makes of it. docs/reference/protocol/earlier-versions.md describes the fields.
 type vector struct {
 	Name      string         `json:"name"`
 	Classes   int            `json:"classes,omitempty"`

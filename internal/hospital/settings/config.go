@@ -91,7 +91,7 @@ type Challenge struct {
 	RequireApproval bool     `toml:"require_approval,omitempty"`
 	ApprovedTeams   []string `toml:"approved_teams,omitempty"`
 	// Training is optional, and a hospital can have it without a test set. On the digits, without noise, a linear model that was trained jointly had an
-	// accuracy of 96.3%, and the median hospital's own 69.6% (docs/reference/training.md). It is off because jobs spend these records' privacy budget
+	// accuracy of 96.1%, and the median hospital's own 69.6% (docs/reference/training.md). It is off because jobs spend these records' privacy budget
 	// for good. Set it if the hospital has records to spare, and has agreed on a budget. See journal/2027-01-04-training.md.
 	Training Training `toml:"training,omitempty"`
 	// Report, if false, lists these records only so that others can be checked against them. The hospital

@@ -51,7 +51,7 @@ func TestAHalfYear(t *testing.T) {
 	}
 }
 
-// holdToTargets takes them from docs/reference/benchmark.md.
+// holdToTargets takes them from docs/performance.md.
 func (f figures) holdToTargets(t *testing.T, p plan) {
 	coverage := 0.9
 	if p.hospitals >= 1000 {

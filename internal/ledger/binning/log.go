@@ -3,7 +3,7 @@ package binning
 import "math"
 
 // Log returns the natural logarithm of a positive number, with the same bits on every machine, which
-// [math.Log] does not promise. It is the rule of docs/reference/models.md: with x = m·2^e for m in [½, 1) and
+// [math.Log] does not promise. It is the rule of docs/reference/protocol/earlier-versions.md: with x = m·2^e for m in [½, 1) and
 // s = (m − 1)/(m + 1), it is e·ln 2 + 2s·(1 + s²/3 + s⁴/5 + … + s³⁴/35), by Horner's rule.
 // The conversions to float64 forbid fusing a product with a sum.
 func Log(x float64) float64 {

@@ -25,7 +25,7 @@ func templateNoise() *wire.Noise {
 	return &wire.Noise{Budget: budget, Delta: 1e-6, Teams: 300, ScoresPerTeam: 600}
 }
 
-// docs/explanation/privacy.md: "A figure is left out if the records that it is about cannot be told from none."
+// docs/reference/metrics.md leaves a figure out if the records that it is about cannot be told from none.
 // The mean over classes drops such a class, and is then the figure of the others alone.
 func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 	const records, positives = 500_000, 2_500

@@ -63,8 +63,8 @@ func constantModel(prevalence float64) (*wire.Bins, []uint64) {
 	return bins, counts
 }
 
-// docs/explanation/privacy.md: "A figure is left out if the records that it is about cannot be told from none", and the luckiest of
-// 600 tries "gains three standard deviations". docs/reference/metrics.md: "A team gains nothing by false bins."
+// docs/reference/metrics.md leaves a figure out if the records that it is about cannot be told from none. By docs/explanation, the luckiest of
+// 600 tries gains three standard deviations, and a team gains nothing by choosing its bins.
 func TestAConstantModelDoesNotBeatAGoodOneThroughNoise(t *testing.T) {
 	const prevalence = 0.2
 	for _, metric := range []string{"mcc", "average_precision"} {

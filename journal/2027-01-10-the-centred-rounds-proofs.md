@@ -48,7 +48,7 @@ We began with adjustments, as a score has, so that no proof need know who has wi
 | A feature that marks the withdrawn | It needs a pack of its own, or its commitment could shift the bins beside it. |
 | **One more level, which the circuit lets any record take, and a proved count of those** | |
 
-A withdrawal during that proof must begin it again, and the late report would show it.
+A withdrawal during that proof must begin it again, and the late report would show it. Both choices were [later taken back](2027-01-10-a-withdrawal-during-a-step.md).
 
 | option | why not |
 | --- | --- |

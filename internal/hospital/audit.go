@@ -133,7 +133,7 @@ func (r *recounter) auditReport(ctx context.Context, f *form.Form) (*Finding, er
 	if slices.ContainsFunc(kept.Withdrawn, func(place int) bool { return !slices.Contains(withdrawn, place) }) {
 		return nil, fmt.Errorf("%w: it left out a patient who is not listed as withdrawn", ErrNotTrue)
 	}
-	results, err := r.run(ctx, set, f, kept.Withdrawn...)
+	results, err := r.run(ctx, set, f)
 	if err != nil {
 		return nil, err
 	}
@@ -213,8 +213,8 @@ func (r *recounter) close() {
 	r.site.Close()
 }
 
-// run fetches and runs a tally's model, or each of a step's finalists. Only a step's results lack the withdrawn records.
-func (r *recounter) run(ctx context.Context, set *recordset.Set, form *form.Form, withdrawn ...int) (*recordset.Results, error) {
+// run fetches and runs a tally's model, or each of a step's finalists.
+func (r *recounter) run(ctx context.Context, set *recordset.Set, form *form.Form) (*recordset.Results, error) {
 	if form.Tally.Step != nil {
 		bins := make(recordset.Bins, len(form.Finalists)*set.Records.Len())
 		for i, finalist := range form.Finalists {
@@ -224,7 +224,7 @@ func (r *recounter) run(ctx context.Context, set *recordset.Set, form *form.Form
 			}
 			bins.Set(i, results)
 		}
-		return set.CountStep(form, bins, withdrawn)
+		return set.CountStep(form, bins)
 	}
 	file, err := r.supplier.FetchModel(ctx, form.Tally)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -15,7 +16,7 @@ func centredSpec(c *lt.Consortium, name string) *wire.ChallengeSpec {
 	spec := c.NoisySpec(name, 20, 0)
 	spec.ClosesMs, spec.FinalPatienceMs, spec.SealedFinal, spec.NoBoard, spec.CentredRound = c.At.TimeMs+3_600_000, spec.StallMs, true, true, true
 	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 2_000_000
-	spec.RankBy, spec.Targets[0].Loss, spec.Noise.Withdrawals = "brier", &wire.Loss{Rule: wire.Loss_RULE_BRIER, Steps: 10_000, Parts: 9}, 3
+	spec.RankBy, spec.Targets[0].Loss, spec.Noise.Withdrawals = "brier", &wire.Loss{Rule: wire.Loss_RULE_BRIER, Steps: 10_000, Parts: 9}, form.MaxCentredWithdrawals
 	return spec
 }
 

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -422,6 +423,21 @@ func TestWhateverHappensACentredRoundEndsWithinItsBudget(t *testing.T) {
 	}
 }
 
+// C3700. The row proof lets a hospital take no more off a finalist than this, in deviations of the sums' noise at an epsilon of 8.
+func TestWithdrawalsMoveACentredSumByUnderTwoDeviations(t *testing.T) {
+	for _, hospitals := range []int{5, 7, 1000} {
+		for top := range centred.Classes {
+			r := centred.Round{Finalists: 60, Steps: 10_000, Weighed: true, Top: top}
+			sigma := r.Sigma(1_052_000_000*centred.WeighedPercent/100, hospitals)
+			statement, _ := r.Statement(nil, 1000, form.MaxCentredWithdrawals, sigma)
+			most := slices.Max(statement.Bounds[r.Finalists:][:r.Finalists])
+			if moved := float64(most) / float64(sigma) / math.Sqrt(float64(hospitals)); moved > 1.75 {
+				t.Errorf("among %d hospitals, with the top class %d, it is %.2f", hospitals, top, moved)
+			}
+		}
+	}
+}
+
 func TestTermsThatCannotHaveACentredRound(t *testing.T) {
 	c := lt.New(4)
 	for name, change := range map[string]func(*wire.ChallengeSpec){
@@ -430,9 +446,10 @@ func TestTermsThatCannotHaveACentredRound(t *testing.T) {
 		"no proofs": func(s *wire.ChallengeSpec) {
 			s.Inference, s.Scales, s.MaxProofCost = wire.Inference_INFERENCE_OFF, nil, 0
 		},
-		"no summed loss": func(s *wire.ChallengeSpec) { s.Targets[0].Loss = nil },
-		"another figure": func(s *wire.ChallengeSpec) { s.RankBy = "auroc" },
-		"three classes":  func(s *wire.ChallengeSpec) { s.Targets[0].Classes = []string{"a", "b", "c"} },
+		"no summed loss":    func(s *wire.ChallengeSpec) { s.Targets[0].Loss = nil },
+		"another figure":    func(s *wire.ChallengeSpec) { s.RankBy = "auroc" },
+		"three withdrawals": func(s *wire.ChallengeSpec) { s.Noise.Withdrawals = 3 }, // C3700
+		"three classes":     func(s *wire.ChallengeSpec) { s.Targets[0].Classes = []string{"a", "b", "c"} },
 	} {
 		spec := centredSpec(c, "sepsis")
 		change(spec)

@@ -12,10 +12,9 @@ Simulated on the real fields, the true second then won every time, and the true 
 Withdrawals were adjustments, as in a score: one for each finalist, bounded and otherwise free. We had narrowed the bound to the top class's length, and expected that to be a quarter of a record. On real fields it is 0.6 to 1.
 
 ## Fix
-The step's circuit lets a record have one further level, which weighs nothing for any finalist, and the proof counts those records. So a hospital can leave out only so many of its own real patients, and the same for all.
-In the same simulation its best choice gives the second 4% to 42%, which is less than in a plain sealed final.
+Terms with a centred round allow at most two withdrawals, which are about 1.4 deviations, as ten are in a plain final. The true sixth then wins 0% to 75% of the time, where in a plain final it wins 34% to 47%.
 
-A withdrawal during that proof now begins it again. A step's commitment takes a fresh seed, or two reports would show whether anyone had withdrawn between them.
+The first fix proved whom a step leaves out. That [showed withdrawals](P3900-a-withdrawal-made-a-step-late.md), and was [taken back](../2027-01-10-a-withdrawal-during-a-step.md).
 
 ## Tests
-`modelprover.TestAHospitalLeavesOutTheSameFewPatientsForEveryFinalist`, `centred.TestEachDecryptedCountIsTiedToItsTotal`, `worker.TestAStepNeedsNothingKeptAndDrawsTheSameNoiseAgain`.
+`ledger.TestTermsThatCannotHaveACentredRound`, `ledger.TestWithdrawalsMoveACentredSumByUnderTwoDeviations`, `challenge.TestTheTemplateCentresAFinalWhoseOrderNoiseWouldLimit`.

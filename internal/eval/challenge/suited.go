@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -90,12 +92,11 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 		noise.Withdrawals = 0
 	}
 	f.Noise, f.RankBy, f.ExpectedRecords = &noise, rankBy, p.Records
-	written, _ := noise.MarshalTOML()
-	lines := []string{fmt.Sprint("expected_records = ", p.Records), fmt.Sprintf("noise = %s", written)}
+	var lines []string
 	if scores == 0 {
-		lines = append(lines, f.dropBoard()...)
+		lines = f.dropBoard()
 	} else if f.HasFinal() {
-		f.SealedFinal, lines = new(true), append(lines, "sealed_final = true")
+		f.SealedFinal, lines = new(true), []string{"sealed_final = true"}
 	}
 	wasCentred := f.CentredRound
 	f.CentredRound = false
@@ -106,9 +107,11 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 	if spec.Noise.Study && spec.ProofSample != 0 && len(spec.Shape) == 0 && p.Records <= UsualRecords { // so few scores on a table can afford that
 		lines = append(lines, `proof_sample = "all"`)
 	}
-	spec.CentredRound = true
-	spec.CentredRound = form.MayCentre(spec, ledger.MostFinalists(spec)) && form.CheckSpec(spec) == nil &&
-		float64(p.Records)*p.Prevalence*(1-p.Prevalence) < centredBelow*math.Sqrt(float64(ledger.MostFinalists(spec)))
+	centred, finalists := proto.CloneOf(spec), ledger.MostFinalists(spec)
+	centred.CentredRound, centred.Noise.Withdrawals = true, min(noise.Withdrawals, form.MaxCentredWithdrawals)
+	if form.MayCentre(centred, finalists) && form.CheckSpec(centred) == nil && float64(p.Records)*p.Prevalence*(1-p.Prevalence) < centredBelow*math.Sqrt(float64(finalists)) {
+		spec, noise.Withdrawals = centred, centred.Noise.Withdrawals
+	}
 	if spec.CentredRound || wasCentred {
 		lines = append(lines, fmt.Sprint("centred_round = ", spec.CentredRound))
 	}
@@ -116,6 +119,8 @@ func (f File) proposal(p Population, rankBy string, scores uint32) *Proposal {
 	if err != nil {
 		return nil
 	}
+	written, _ := noise.MarshalTOML()
+	lines = append([]string{fmt.Sprint("expected_records = ", p.Records), fmt.Sprintf("noise = %s", written)}, lines...)
 	return &Proposal{append(lines, fmt.Sprintf("rank_by = %q", spec.RankBy)), spec.RankBy, forecast}
 }
 

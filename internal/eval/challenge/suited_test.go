@@ -57,7 +57,7 @@ func TestTheTemplateCentresAFinalWhoseOrderNoiseWouldLimit(t *testing.T) {
 		new(planFor("class", 2000, 0.2, 4)): false, new(planFor("classes", 2000, 0.2, 60)): false, new(planFor("labels", 2000, 0.2, 60)): false,
 	} {
 		text, _, err := plan.Template()
-		if spec := lt.Must(read(t, lt.Must(text, err))); spec.CentredRound != want {
+		if spec := lt.Must(read(t, lt.Must(text, err))); spec.CentredRound != want || spec.Noise.Withdrawals != map[bool]uint32{true: 2, false: 10}[want] {
 			t.Errorf("%+v gets %v", plan, spec)
 		}
 	}

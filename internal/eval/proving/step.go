@@ -28,19 +28,20 @@ func StepModel(f *form.Form) (*Model, error) {
 		return nil, err
 	}
 	r := form.RoundOf(f.Spec, f.Tally)
-	m := &Model{Due: f.Tally.Proof, Program: stepProgram(r, losses), ProvedCounts: r.Totals() + 1, Losses: losses}
+	m := &Model{Due: f.Tally.Proof, Program: stepProgram(r, losses), ProvedCounts: r.Totals(), Losses: losses}
 	m.bytes = 52*m.Program.Terms() + 100*len(m.Program.Wires)
-	m.Assigning, m.Running = func() int { return 8 * r.Finalists }, func() time.Duration { return 0 }
+	m.Assigning, m.Running = func() int { return 8 * r.Finalists }, func() time.Duration { return inference.Each(r.Finalists+centred.Classes, 6) }
 
-	counts, kinds, outcomes := make([]inference.Count, m.ProvedCounts), lists.UpTo[int](pages.Schema.Rows[0]), lists.UpTo[int](m.Program.Outcomes[0].Values)
-	for i := range r.Totals() {
+	counts, kinds := make([]inference.Count, r.Totals()), lists.UpTo[int](pages.Schema.Rows[0])
+	for i := range counts {
 		counts[i] = inference.Count{Rows: kinds, Outcomes: []int{i}}
 		if r.Weighed {
-			weights := lists.Map(kinds, func(kind int) []int64 { return r.Weights(losses, i, kind) })
-			counts[i] = inference.Count{Table: i, Rows: kinds, Outcomes: outcomes, Weights: slices.Concat(weights...)}
+			counts[i].Table, counts[i].Outcomes = i, lists.UpTo[int](m.Program.Outcomes[i].Values)
+			for _, kind := range kinds {
+				counts[i].Weights = append(counts[i].Weights, lists.Map(counts[i].Outcomes, func(outcome int) int64 { return losses.Weighed(i, kind, outcome) })...)
+			}
 		}
 	}
-	counts[r.Totals()] = inference.Count{Rows: kinds, Outcomes: outcomes[len(outcomes)/(r.Gone()+1)*r.Gone():]} // those of the last level
 	m.Circuit, err = inference.NewModel(pages.OverOutcomes(r.Finalists, losses.Bins(), r.Tables()), m.Program, counts)
 	return m, err
 }
@@ -60,8 +61,7 @@ func (s *Sent) derivedFeatures() (*inference.Enrolment, error) {
 // stepProgram returns the circuit of [centred.Round.Outcomes].
 //
 // A record has a bit for each of each finalist's bins, and for each class. Each of its two spreads falls short of the class's cut by some
-// slack, which is not negative. One of them also lies above the cut before that, and a further bit says which.
-// Its level is that of its class, or that of a patient who has withdrawn, as the hospital chooses. No term passes 2^62.
+// slack, which is not negative. One of them also lies above the cut before that, and a further bit says which. No term passes 2^62.
 func stepProgram(r centred.Round, losses centred.Losses) *circuit.Program {
 	bins := losses.Bins()
 	c := circuit.New(slices.Repeat([]int64{int64(bins - 1)}, r.Finalists))
@@ -96,15 +96,14 @@ func stepProgram(r centred.Round, losses centred.Losses) *circuit.Program {
 	chosen := c.Multiply(circuit.Total(slack[1]).Plus(-1, slack[0]), circuit.Total(isSecond)).Plus(1, slack[0])
 	c.Require(chosen.Plus(1, rest).PlusSum(-1, weighed(inClass, spanOf)))
 
-	level := c.UpTo(int64(r.Gone()))
-	c.Require(c.Multiply(weighed(inClass, func(class int) int64 { return int64(r.Level(class)) }).Plus(-1, level), circuit.Total(level).Plus(-int64(r.Gone()), circuit.One)))
-
-	perLevel := 1
-	c.Outcomes = []circuit.Outcome{{Wire: level, Values: r.Gone() + 1}}
 	if r.Weighed {
-		perLevel, c.Outcomes = bins, lists.Map(lists.UpTo[int](r.Finalists), func(finalist int) circuit.Outcome {
-			return circuit.Outcome{Wire: c.Define(circuit.Total(circuit.Feature(finalist)).Plus(int64(bins), level)), Values: bins * (r.Gone() + 1)}
-		})
+		halvings := c.Define(weighed(inClass, func(class int) int64 { return int64(r.Halvings(class)) }))
+		for finalist := range losses {
+			outcome := c.Define(circuit.Total(circuit.Feature(finalist)).Plus(int64(bins), halvings))
+			c.Outcomes = append(c.Outcomes, circuit.Outcome{Wire: outcome, Values: bins * (1 + r.Halvings(centred.Classes-1))})
+		}
+	} else {
+		c.Outcomes = []circuit.Outcome{{Wire: c.Define(weighed(inClass, func(class int) int64 { return int64(class) })), Values: centred.Classes}}
 	}
 	assign := func(features []int32, wires []int64) {
 		for finalist, bin := range features {
@@ -117,8 +116,8 @@ func stepProgram(r centred.Round, losses centred.Losses) *circuit.Program {
 	}
 	return &circuit.Program{
 		Circuit: c, Encoding: wire.Digest("centred step", training.Bytes(encoding)),
+		Evaluate: func(features []int32, outcomes []uint16) { r.Outcomes(losses, features, outcomes) },
 		Assigner: func() func([]int32, []int64) { return assign },
-		Choose:   func(outcome uint16, wires []int64) { wires[level] = int64(int(outcome) / perLevel) },
 	}
 }
 

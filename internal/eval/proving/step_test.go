@@ -31,17 +31,17 @@ func TestAStepsCircuitAllowsARecordOnlyItsOwnClass(t *testing.T) {
 			}
 			features[finalist] = random.Int32N(bins)
 		}
-		p, outcomes := stepProgram(r, losses), r.Outcomes(losses, features, make([]int, trial%3/2))
+		p, outcomes := stepProgram(r, losses), make([]uint16, r.Tables())
 		wires := make([]int64, len(p.Wires))
 		wires[circuit.One] = 1
 		for finalist, bin := range features {
 			wires[circuit.Feature(finalist)] = int64(bin)
 		}
 		p.Assigner()(features, wires)
-		p.Choose(outcomes[0], wires)
 		if err := circuittest.Check(p.Circuit, wires); err != nil {
 			t.Fatalf("%v: %v", r, err)
 		}
+		p.Evaluate(features, outcomes)
 		for table, outcome := range p.Outcomes {
 			if wires[outcome.Wire] != int64(outcomes[table]) || int(outcomes[table]) >= outcome.Values {
 				t.Fatalf("%v: table %d has the outcome %d of %d, and its wire %d", r, table, outcomes[table], outcome.Values, wires[outcome.Wire])
@@ -52,24 +52,11 @@ func TestAStepsCircuitAllowsARecordOnlyItsOwnClass(t *testing.T) {
 		own, firstClass := r.Class(spreads), 1+r.Finalists*(1+bins)
 		inClass, numbers := wires[firstClass:][:centred.Classes], wires[firstClass+centred.Classes:]
 		seen[own] = true
-		var levelWire *int64 // the last number
-		for wire, d := range p.Wires {
-			if d.Most > 0 {
-				levelWire = &wires[wire]
-			}
-		}
-		for level := range r.Gone() + 2 {
-			*levelWire = int64(level)
-			if passes := circuittest.Check(p.Circuit, wires) == nil; passes != (level == r.Level(own) || level == r.Gone()) {
-				t.Fatalf("%v: for a record of class %d, that level %d passes is %t", r, own, level, passes)
-			}
-		}
 		for class := range centred.Classes {
 			passes := false
 			for greater := range spreads {
 				clear(inClass)
 				inClass[class], numbers[0], numbers[1], numbers[2], numbers[3] = 1, r.Cut(class)-spreads[0], r.Cut(class)-spreads[1], int64(greater), spreads[greater]
-				*levelWire = int64(r.Level(class))
 				if class > 0 {
 					numbers[3] -= r.Cut(class-1) + 1
 				}

@@ -43,9 +43,8 @@ type Admission struct {
 	Spec  *wire.ChallengeSpec
 	Tally *wire.Tally
 	File  []byte
-	// Step is the form of a step of a centred round. Its file has the finalists' [recordset.Bins]. Only its proof knows who has withdrawn.
-	Step      *form.Form
-	Withdrawn []int
+	// Step is the form of a step of a centred round. Its file has the finalists' [recordset.Bins].
+	Step *form.Form
 	// With OnlySmall, any other circuit gives [proving.ErrLarge].
 	OnlySmall bool
 	// Losses is how many provers have been lost with this model. Each doubles the time that its steps may take, so a wrong estimate only costs time.
@@ -73,7 +72,6 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 	resultsBytes := set.ResultsBytes()
 	if a.Step != nil {
 		request.Step, request.Finalists, resultsBytes = ww.FormOf(a.Step), lists.Map(a.Step.Finalists, withoutOutcome), 2*len(a.File)
-		request.Withdrawn = lists.Convert[uint32](a.Withdrawn)
 	}
 	answer, work, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Admit{Admit: request}}, a.File, 1, estimate)
 	if answer.GetFailure().GetIsLarge() {

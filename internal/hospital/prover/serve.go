@@ -246,12 +246,12 @@ func (c *conversation) estimate(t *wire.Tally) (*ww.Message, [][]byte, error) {
 
 func (c *conversation) commit(ctx context.Context, request *ww.Commit) (err error) {
 	c.form, err = request.Form.Parse()
-	switch {
-	case err != nil:
-	case c.step != nil:
-		c.results, err = c.set.Integers.CommitStep(ctx, &c.step.form, c.model, c.step.bins, c.step.withdrawn, int(request.Cores))
-	default:
-		c.results, err = c.set.Integers.Commit(ctx, &c.form, c.model, int(request.Cores))
+	set := c.set.Integers
+	if err == nil && c.step != nil {
+		set, err = set.ForStep(ctx, &c.step.form, c.model, c.step.bins, int(request.Cores))
+	}
+	if err == nil {
+		c.results, err = set.Commit(ctx, &c.form, c.model, int(request.Cores))
 	}
 	if err == nil && request.FalsifyEvery > 0 {
 		c.results, err = c.results.Falsified(ctx, int(request.FalsifyEvery))

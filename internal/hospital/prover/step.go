@@ -4,7 +4,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
-	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -14,9 +13,8 @@ const mostSharedBins = 1 << 20
 
 // A step is what a prover keeps of one until it commits.
 type step struct {
-	form      form.Form
-	bins      []int32
-	withdrawn []int
+	form form.Form
+	bins []int32
 }
 
 // withoutOutcome leaves out of a finalist what grows with its cohort, or a message might have no room for them all.
@@ -28,7 +26,7 @@ func (c *conversation) admitStep(a *ww.Admit, bins recordset.Bins) (err error) {
 	if a.OnlySmall && len(bins) > mostSharedBins {
 		return proving.ErrLarge
 	}
-	c.step = &step{bins: bins.ByRecord(len(a.Finalists)), withdrawn: lists.Convert[int](a.Withdrawn)}
+	c.step = &step{bins: bins.ByRecord(len(a.Finalists))}
 	c.step.form, err = a.Step.Parse()
 	if err != nil {
 		return err

@@ -110,11 +110,11 @@ func (s *Set) CountPredictions(m Subject, predictions *sandbox.Predictions, judg
 }
 
 // Without returns the counts of a report that leaves out the records at some places, which must rise. For private, see [counts.Layout].
-func (s *Set) Without(f *form.Form, r *Results, withdrawn []int, private bool) ([]uint64, error) {
-	if f.Tally.Step != nil { // whose results lack them already
-		return form.RoundOf(f.Spec, f.Tally).Counts(r.Counts, f.Enrolment.Records), nil
+func (s *Set) Without(form *form.Form, r *Results, withdrawn []int, private bool) ([]uint64, error) {
+	if form.Tally.Step != nil {
+		return s.withoutInStep(form, r, withdrawn)
 	}
-	layout, err := f.Layout()
+	layout, err := form.Layout()
 	if err != nil {
 		return nil, err
 	}

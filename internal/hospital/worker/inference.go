@@ -46,8 +46,7 @@ func (t *task) compile(ctx context.Context, spec *wire.ChallengeSpec, file []byt
 	}
 	admission := prover.Admission{Spec: spec, Tally: t.form.Tally, File: file, OnlySmall: !t.largeCircuit, Losses: t.losses}
 	if t.recalled != nil {
-		t.recalled.withdrawn = t.coordinator.(KeyHolder).Withdrawn()
-		admission.Step, admission.Withdrawn = &t.form, t.recalled.withdrawn
+		admission.Step = &t.form
 	}
 	t.proof, err = process.Admit(ctx, t.set, admission)
 	if errors.Is(err, proving.ErrLarge) {

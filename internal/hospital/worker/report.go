@@ -8,7 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 )
 
-// This file makes a report of what a task has computed. Nothing before it knows which patients have withdrawn, but the proof of a step of a centred round.
+// This file makes a report of what a task has computed. Nothing before it knows which patients have withdrawn.
 
 // handOver delivers a draft's report, or on another machine leaves that to the node.
 func (t *task) handOver(ctx context.Context, draft *Draft) error {
@@ -50,9 +50,6 @@ func (t *task) finishInTurn(ctx context.Context, finish func(withdrawn []int) (*
 // encrypt encrypts the true counts and then their noise, and makes their row proof.
 // That takes the same time whatever the counts are, so it needs no time slot.
 func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
-	if t.recalled != nil && t.mustProveAgain(withdrawn) {
-		return nil, errProveAgain
-	}
 	counts, err := t.set.Without(&t.form, draft.Results, withdrawn, false)
 	if err != nil {
 		return nil, err

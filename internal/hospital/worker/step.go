@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -22,20 +21,9 @@ import (
 type recalled struct {
 	bins        recordset.Bins
 	commitments [][]byte
-	withdrawn   []int // whom the proof of the attempt under way leaves out
 }
 
-var (
-	errOtherBins = errors.New("a finalist does not give the bins that this hospital reported")
-	// errProveAgain begins the step's own proof again at once. The finalists are not run again.
-	errProveAgain = fmt.Errorf("the step is proved again: %w", schedule.ErrChangedTier)
-)
-
-// mustProveAgain reports whether a step's proof is to be thrown away. It is if a patient has withdrawn during it, and otherwise on the toss
-// of a secret coin, so a late report at most doubles the odds of a withdrawal. No fixed slot could hide one, since it may come at the slot's end.
-func (t *task) mustProveAgain(withdrawn []int) bool {
-	return t.set.MostWithdrawn() > 0 && (t.worker.toss() || !slices.Equal(withdrawn, t.recalled.withdrawn))
-}
+var errOtherBins = errors.New("a finalist does not give the bins that this hospital reported")
 
 // step is an attempt at one.
 func (t *task) step(ctx context.Context, modelMemory schedule.Room) error {
@@ -63,7 +51,7 @@ func (t *task) recallFinalists(ctx context.Context) error {
 		return err
 	}
 	t.coordinator.Reach(Running)
-	r := &recalled{bins: make(recordset.Bins, len(jobs)*t.set.Records.Len()), commitments: make([][]byte, len(jobs))}
+	r := &recalled{make(recordset.Bins, len(jobs)*t.set.Records.Len()), make([][]byte, len(jobs))}
 	finalists := make([]*wire.Tally, len(jobs))
 	var all errgroup.Group
 	for i, job := range jobs {

@@ -31,19 +31,8 @@ import (
 // A stepping hospital has a patient withdraw while its first report on a step waits to leave.
 type stepping struct {
 	withdrawing
-	jobs []Job
-	// toss stands for the worker's coin. Without it, no proof is thrown away by chance.
-	toss func() bool
-	// before, if set, is who has withdrawn when the first proof begins.
-	before []int
-}
-
-func (c *stepping) Withdrawn() (withdrawn []int) {
-	if c.before == nil {
-		return c.withdrawn
-	}
-	withdrawn, c.before = c.before, nil
-	return withdrawn
+	jobs   []Job
+	inSlot func(slot int) // if set, is called in each time slot, counted from 1
 }
 
 func (c *stepping) Finalists(context.Context) ([]Job, error) { return c.jobs, nil }
@@ -89,10 +78,12 @@ func (c *stepping) answer(t *testing.T, set *recordset.Set) (slots []time.Durati
 		mu.Lock()
 		defer mu.Unlock()
 		slots = append(slots, slot)
+		if c.inSlot != nil {
+			c.inSlot(len(slots))
+		}
 		return slot, 0
 	}}))
 	defer w.Close()
-	w.toss = func() bool { return c.toss != nil && c.toss() }
 	asked := *c.form
 	asked.Finalists = nil
 	w.Queue(Job{Coordinator: c, Form: asked, Set: set})(t.Context())
@@ -106,13 +97,13 @@ func TestAStepNeedsNothingKeptAndDrawsTheSameNoiseAgain(t *testing.T) {
 	c, set := newStep(t, falling)
 	c.answer(t, set)
 	c.answer(t, set)
-	if runs := c.jobs[0].Coordinator.(*withdrawing).fetches; len(c.reports) != 3 || runs != 2 {
-		t.Fatalf("it made %d reports from %d runs of a finalist", len(c.reports), runs)
+	if len(c.reports) != 3 || !slices.Equal(c.reports[0].Inference, c.reports[1].Inference) {
+		t.Fatalf("it made %d reports, or a withdrawal began the proof again", len(c.reports))
 	}
 	// P982. The last two leave out the same patients, which must not show.
-	for piece := range slices.Chunk(c.reports[1].Inference, 32) {
-		if len(piece) == 32 && bytes.Contains(c.reports[2].Inference, piece) {
-			t.Fatal("two proofs have a part in common")
+	for piece := range slices.Chunk(c.reports[1].Encrypted, 32) {
+		if len(piece) == 32 && bytes.Contains(c.reports[2].Encrypted, piece) {
+			t.Fatal("two reports have a part in common")
 		}
 	}
 	f := c.form
@@ -120,9 +111,6 @@ func TestAStepNeedsNothingKeptAndDrawsTheSameNoiseAgain(t *testing.T) {
 	for i, r := range c.reports {
 		report, _, err := form.ParseReport(f.Consortium, f.Blob(ht.Key, r.Encrypted, r.Inference, nil, r.Note, r.Outcomes...))
 		lt.Must(0, err)
-		if withdrawn := c.counts[i][len(f.Finalists)]; withdrawn != uint64(len(r.Withdrawn)) {
-			t.Errorf("report %d proves that it leaves out %d of %v", i, withdrawn, r.Withdrawn)
-		}
 		sent := proving.Sent{Form: f, Model: lt.Must(proving.StepModel(f)), Features: features, Report: report, Row: lt.Must(f.Sent(report, f.Enrolment.Key))}
 		if err := proving.Check([]proving.Sent{sent})[0].Inference; err != nil {
 			t.Errorf("report %d: %v", i, err)
@@ -139,7 +127,6 @@ func TestAStepsTimeSlotsFollowFromPublicFacts(t *testing.T) {
 	var slots [][]time.Duration
 	for _, feature := range []func(int) float64{falling, func(int) float64 { return 0 }} {
 		c, set := newStep(t, feature)
-		c.withdrawn = []int{0, 2}
 		slots = append(slots, c.answer(t, set))
 	}
 	const runs, ofTheStep = 4, 3
@@ -148,34 +135,22 @@ func TestAStepsTimeSlotsFollowFromPublicFacts(t *testing.T) {
 	}
 }
 
-// P860. A patient withdraws just as the first proof ends, or else the coin comes up heads there.
-func TestAWithdrawalDuringAStepLooksLikeChance(t *testing.T) {
-	var slots [][]time.Duration
-	for _, withdraws := range []bool{true, false} {
-		c, set := newStep(t, falling)
-		c.withdrawn = []int{0, 2}
-		tosses := 0
-		c.toss = func() bool { tosses++; return tosses == 1 && !withdraws }
-		if withdraws {
-			c.before = []int{2}
-		}
-		slots = append(slots, c.answer(t, set))
-		if len(c.reports) != 1 || len(c.reports[0].Withdrawn) != 2 || tosses != 2 {
-			t.Errorf("it made %d reports from %d proofs", len(c.reports), tosses)
+// P860. Nobody withdraws, or a patient does so as the proof ends and another while the report waits to leave.
+func TestAWithdrawalDuringAStepAddsNoTimeSlot(t *testing.T) {
+	quiet, set := newStep(t, falling)
+	quiet.withdrawn = []int{0, 2}
+	want := quiet.answer(t, set)
+	c, set := newStep(t, falling)
+	c.withdrawn, c.inSlot = nil, func(slot int) {
+		if slot == len(want) {
+			c.withdrawn = []int{2}
 		}
 	}
-	if !slices.Equal(slots[0], slots[1]) {
-		t.Errorf("the slots are %v", slots)
+	if got := c.answer(t, set); !slices.Equal(got, want) {
+		t.Errorf("the slots are %v, and otherwise %v", got, want)
 	}
-	w, heads := lt.Must(New(t.Context(), new(settings.Config), slog.New(slog.DiscardHandler), Hooks{})), 0
-	defer w.Close()
-	for range 10_000 {
-		if w.toss() {
-			heads++
-		}
-	}
-	if heads < 4600 || heads > 5400 { // which is 8 deviations
-		t.Errorf("the coin gave %d heads", heads)
+	if len(c.reports) != 2 || !slices.Equal(c.reports[0].Withdrawn, []int{2}) || !slices.Equal(c.counts[1], quiet.counts[0]) {
+		t.Errorf("it made %d reports, with %v and not %v", len(c.reports), c.counts, quiet.counts)
 	}
 }
 

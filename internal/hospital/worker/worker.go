@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -47,7 +46,6 @@ type Worker struct {
 	stopTiming  context.CancelFunc
 	proverSpeed proverSpeed
 	scheduler   *schedule.Scheduler
-	toss        func() bool // a fair coin that nobody else sees
 }
 
 // Hooks let a test make a worker misbehave. Each may be nil.
@@ -70,7 +68,6 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 		return nil, err
 	}
 	w := &Worker{log: log, hooks: hooks, pool: pool, prover: NewProver(cfg), scheduler: schedule.New(cfg.UsableCores())}
-	w.toss = func() bool { return rand.N(2) == 0 }
 	w.scheduler.Heavy.Capacity = cfg.HeavyBytes()
 	if hooks.OutboxBytes != 0 {
 		w.scheduler.SetOutbox(hooks.OutboxBytes)

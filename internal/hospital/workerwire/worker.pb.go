@@ -939,7 +939,6 @@ type Admit struct {
 	// A step of a centred round has these. In place of a model's file comes a byte for each record's bin, finalist by finalist.
 	Step          *Form         `protobuf:"bytes,5,opt,name=step,proto3" json:"step,omitempty"`
 	Finalists     []*wire.Tally `protobuf:"bytes,6,rep,name=finalists,proto3" json:"finalists,omitempty"`
-	Withdrawn     []uint32      `protobuf:"varint,7,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,13 +1011,6 @@ func (x *Admit) GetStep() *Form {
 func (x *Admit) GetFinalists() []*wire.Tally {
 	if x != nil {
 		return x.Finalists
-	}
-	return nil
-}
-
-func (x *Admit) GetWithdrawn() []uint32 {
-	if x != nil {
-		return x.Withdrawn
 	}
 	return nil
 }
@@ -1618,7 +1610,7 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x05Array\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\rR\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x95\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xf7\x01\n" +
 	"\x05Admit\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\tR\x03set\x120\n" +
 	"\x04spec\x18\x02 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x12*\n" +
@@ -1626,8 +1618,7 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\n" +
 	"only_small\x18\x04 \x01(\bR\tonlySmall\x12+\n" +
 	"\x04step\x18\x05 \x01(\v2\x17.tallyboard.worker.FormR\x04step\x122\n" +
-	"\tfinalists\x18\x06 \x03(\v2\x14.tallyboard.v1.TallyR\tfinalists\x12\x1c\n" +
-	"\twithdrawn\x18\a \x03(\rR\twithdrawn\"\x93\x01\n" +
+	"\tfinalists\x18\x06 \x03(\v2\x14.tallyboard.v1.TallyR\tfinalists\"\x93\x01\n" +
 	"\x06Commit\x12+\n" +
 	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12#\n" +

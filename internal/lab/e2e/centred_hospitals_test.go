@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -40,7 +41,7 @@ func TestOneFalseClassBinOrWeightLeavesTheRankingToTheSpare(t *testing.T) {
 // P3451, P3454. The sets have a front. One patient withdraws before the close, and another while the round waits for a paused hospital.
 func TestAHospitalAuditsItsCentredRoundWithNothingKept(t *testing.T) {
 	c := startCentredFinal(t, "10m", func(k *task) {
-		k.withWithdrawals()
+		k.withWithdrawals().file.Noise.Withdrawals = form.MaxCentredWithdrawals
 		k.file.RareClasses, k.file.RareShare = []string{"well"}, 0.5
 		for _, set := range k.sets {
 			for i := 0; i < set.Len(); i += 2 {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client"
@@ -11,7 +12,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
-	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -117,16 +117,27 @@ func TestACentredRoundGoesOnAfterARecoveryOnlyIfThatLostNothing(t *testing.T) {
 	}
 }
 
-// P3450, P520. A step's proof says whom it leaves out, so each withdrawal can overtake one.
+// P3450, P520. Three hospitals each lose a patient in the first round, and then the last that the terms allow as a step begins.
 func TestPatientsWhoWithdrawThroughoutACentredRoundMakeNoHospitalALiar(t *testing.T) {
 	const records = 60_000
-	c := startCentredFinal(t, "10m", func(k *task) { k.enlarge(records).file.Noise.Withdrawals = form.MaxWithdrawals })
+	c := startCentredFinal(t, "10m", func(k *task) { k.enlarge(records) })
 	n, withdrawn := c.Hospitals[0], 0
+	withdraw := func(h int) (out string) { // This does not wait until the withdrawal is saved.
+		withdrawn++
+		out, _ = c.run("hospital", "withdraw", fmt.Sprint("sepsis-more-", h, "-", records/2-withdrawn), "--config", c.Hospitals[h].Config(), "--timeout", "300ms")
+		return out
+	}
 	c.skipToward(c.closes)
 	final := c.awaitFinal(func(f *client.Final) bool { return f.Sealed != nil })
-	for ; withdrawn < form.MaxWithdrawals && !lt.Must(c.Client.Final(c.ctx, "sepsis")).Round.HasEnded(); withdrawn++ {
-		// This does not wait until the withdrawal is saved.
-		c.run("hospital", "withdraw", fmt.Sprint("sepsis-more-0-", records-1-withdrawn), "--config", n.Config(), "--timeout", "300ms")
+	for h := range 3 {
+		withdraw(h)
+	}
+	for h, kind := range []wire.Step_Kind{wire.Step_KIND_LENGTHS, wire.Step_KIND_SUMS, wire.Step_KIND_SUMS} {
+		c.awaitStep(kind)
+		withdraw(h)
+	}
+	if out := withdraw(0); !strings.Contains(out, "report = false") {
+		t.Errorf("a third withdrawal gives %s", out)
 	}
 	c.ranking("sums", 2)
 	var found hospital.Finding

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -40,7 +41,9 @@ func sealedFinalUnderFaults(t *testing.T, hasBoard, isCentred bool) {
 	seal(k.file, teams, first)
 	k.file.Silence, k.file.Stall, k.file.FinalPatience = "3s", "10s", finalPatience.String()
 	k.file.Noise.Withdrawals, k.file.Subgroups = 10, []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
-	k.file.CentredRound = isCentred
+	if isCentred {
+		k.file.CentredRound, k.file.Noise.Withdrawals = true, form.MaxCentredWithdrawals
+	}
 	plan := k.plan()
 	if hasBoard {
 		k.file.Leaderboard, k.file.SealedFinal, k.file.Noise.ScoresPerTeam = nil, new(true), 4

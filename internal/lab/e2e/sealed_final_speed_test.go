@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/meter"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
@@ -40,7 +41,9 @@ func TestTimeASealedFinal(t *testing.T) {
 	closes, k := time.Now().Add(time.Hour), &task{file: lt.Must(world.Challenge(0))}
 	seal(k.file, finalists, closes)
 	k.file.Bins, k.file.Lanes, k.file.RankBy, k.file.Noise.Withdrawals = nil, nil, "", 10
-	k.file.CentredRound = *timedCentred
+	if *timedCentred {
+		k.file.CentredRound, k.file.Noise.Withdrawals = true, form.MaxCentredWithdrawals
+	}
 	for h := range hospitals {
 		k.sets = append(k.sets, world.TestSet(0, h))
 	}

@@ -55,6 +55,12 @@ type Losses [][][2]int64
 // Bins returns how many each finalist has.
 func (l Losses) Bins() int { return len(l[0]) }
 
+// Weighed returns the loss of a record with one of the weighed round's [Round.Outcomes], rounded up. The lowest bit of a kind is the truth.
+func (l Losses) Weighed(finalist, kind, outcome int) int64 {
+	halvings := outcome / l.Bins()
+	return (l[finalist][outcome%l.Bins()][kind%2] + 1<<halvings - 1) >> halvings
+}
+
 // Spreads returns K·Σl² − (Σl)² for a patient in these bins, without the outcome and with it. That is K times the squared length of the centred losses.
 func (l Losses) Spreads(bins []int32) (spreads [2]int64) {
 	var totals [2]int64

@@ -19,9 +19,11 @@ func alone(each [][2]int64) Losses {
 	return lists.Map(each, func(both [2]int64) [][2]int64 { return [][2]int64{both} })
 }
 
-// added returns what that patient adds to the totals, and to the count of those who have withdrawn.
-func added(r Round, l Losses, truth int, withdrawn ...int) []uint64 {
-	return r.Sum(l, []int{truth}, r.Outcomes(l, make([]int32, r.Finalists), withdrawn))
+// added returns what that patient adds to the totals.
+func added(r Round, l Losses, truth int) []uint64 {
+	outcomes := make([]uint16, r.Tables())
+	r.Outcomes(l, make([]int32, r.Finalists), outcomes)
+	return r.Sum(l, []int{truth}, outcomes, []int{0})
 }
 
 func TestTheIntegersAreThoseOfTheSimulation(t *testing.T) {
@@ -40,7 +42,7 @@ func TestTheIntegersAreThoseOfTheSimulation(t *testing.T) {
 		if got := r.Class(l.Spreads(make([]int32, r.Finalists))); got != c.Class {
 			t.Errorf("case %d has class %d, not %d", i, got, c.Class)
 		}
-		if got := added(r, l, 1); !slices.Equal(got, append(c.Weighed, 0)) {
+		if got := added(r, l, 1); !slices.Equal(got, c.Weighed) {
 			t.Errorf("case %d adds %v, not %v", i, got, c.Weighed)
 		}
 		if got := float64(r.Sensitivity()); got < c.Sensitivity || got >= c.Sensitivity+2 {
@@ -104,29 +106,29 @@ func TestNoPatientMovesAReportByMoreThanTheSensitivity(t *testing.T) {
 			others[i] = random.Uint64N((records - 1) * most)
 		}
 		statement, places := r.Statement(nil, records, withdrawals, privacy.MinStudySigma)
-		decrypted := func(truth int, withdrawn ...int) []uint64 {
-			own := added(r, alone(each), truth, withdrawn...)
-			if own[r.Totals()] != uint64(len(withdrawn)) {
-				t.Fatalf("%v: it counts %d who have withdrawn", r, own[r.Totals()])
+		decrypted := func(truth int, hasWithdrawn bool) []uint64 {
+			own, gone := added(r, alone(each), truth), make([]uint64, r.Totals())
+			if hasWithdrawn {
+				copy(gone, own)
 			}
-			for i, total := range others {
-				own[i] += total
+			for i := range own {
+				own[i] += others[i]
 			}
-			counts := r.Counts(own, records)
+			counts := r.Counts(own, gone, records, withdrawals)
 			if !satisfies(statement, append(counts, make([]uint64, r.Totals())...)) {
 				t.Fatalf("%v: true counts do not fit their statement", r)
 			}
 			return lists.Pick(counts, places)
 		}
-		before := decrypted(0)
-		for _, after := range [][]uint64{decrypted(1), decrypted(0, 0)} {
+		before := decrypted(0, false)
+		for _, after := range [][]uint64{decrypted(1, false), decrypted(0, true)} {
 			squares := 0.0
 			for i := range before {
 				squares += math.Pow(float64(before[i])-float64(after[i]), 2)
 			}
 			closest = max(closest, math.Sqrt(squares)/float64(r.Sensitivity()))
 		}
-		if !slices.Equal(decrypted(0, 0), decrypted(1, 0)) {
+		if !slices.Equal(decrypted(0, true), decrypted(1, true)) {
 			t.Fatalf("%v: a patient who has withdrawn still shows", r)
 		}
 	}
@@ -135,12 +137,11 @@ func TestNoPatientMovesAReportByMoreThanTheSensitivity(t *testing.T) {
 	}
 }
 
-// C3700. No count is free to move one finalist, and one withdrawal more than the terms allow has no room.
 func TestEachDecryptedCountIsTiedToItsTotal(t *testing.T) {
 	for _, r := range []Round{{3, 1000, false, 0}, {3, 1000, true, 9}} {
 		for _, withdrawals := range []uint64{0, 10} {
 			statement, _ := r.Statement(nil, 500, withdrawals, privacy.MinStudySigma)
-			counts := append(r.Counts(append(slices.Repeat([]uint64{9}, r.Totals()), withdrawals), 500), make([]uint64, r.Totals())...)
+			counts := append(r.Counts(slices.Repeat([]uint64{9}, r.Totals()), make([]uint64, r.Totals()), 500, withdrawals), make([]uint64, r.Totals())...)
 			for i := range len(counts) - r.Totals() {
 				counts[i]++
 				if satisfies(statement, counts) {

@@ -2,6 +2,7 @@ package form
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/lists"
@@ -14,6 +15,9 @@ import (
 const (
 	// FewestCentred is how many proved finalists it takes. Fewer have little noise as it is, and two of them could choose every patient's weight.
 	FewestCentred = 5
+	// MaxCentredWithdrawals bounds the withdrawals of terms with a centred round. They are adjustments, so that no proof need begin again for one, and a hospital
+	// can take them off any finalist. Each is about 0.7 deviations of that round's noise, so with ten it could choose the winner.
+	MaxCentredWithdrawals = 2
 	// What a finalist carries of all its hospitals must fit in an entry, and what all finalists do in a step's receipt.
 	mostCarriers, mostCarried = 1 << 10, 1 << 16
 )
@@ -25,6 +29,8 @@ func checkCentred(spec *wire.ChallengeSpec) error {
 		return errors.New("centred_round needs a sealed final, noise, and proofs of inference")
 	case len(spec.Targets) != 1 || len(spec.Targets[0].Classes) != 2 || spec.Targets[0].Loss.GetRule() != wire.Loss_RULE_BRIER || spec.RankBy != "brier":
 		return errors.New("centred_round is for one label of two classes, ranked by its summed Brier score")
+	case spec.Noise.Withdrawals > MaxCentredWithdrawals:
+		return fmt.Errorf("centred_round allows at most %d withdrawals, or one hospital could choose the winner; lower the noise's withdrawals, or leave centred_round out", MaxCentredWithdrawals)
 	}
 	return nil
 }

@@ -107,7 +107,7 @@ func StepFits(spec *wire.ChallengeSpec, finalists int, records []uint64) bool {
 		return false
 	}
 	layout, lengths := Layout(InPhase(spec, true)), centred.Round{Finalists: finalists, Steps: uint64(spec.Targets[0].GetLoss().GetSteps())}
-	if cells := layout.Kinds(0) * layout.Tables[0].Columns * (2 + lengths.Halvings(centred.Classes-1)); cells > inference.MaxCells || cells*finalists > inference.MaxCounted {
+	if cells := layout.Kinds(0) * layout.Tables[0].Columns * (1 + lengths.Halvings(centred.Classes-1)); cells > inference.MaxCells || cells*finalists > inference.MaxCounted {
 		return false
 	}
 	fits := func(r centred.Round, percent uint64) bool {

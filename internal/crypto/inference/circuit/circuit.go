@@ -81,7 +81,7 @@ type Circuit struct {
 }
 
 // Outcome is a wire that holds a record's outcome, from 0 to Values − 1. The constraints
-// must leave it only one value for given features, unless its proofs are exact: see [Program.Choose].
+// must leave it only one value for given features.
 type Outcome struct {
 	Wire   Wire
 	Values int

@@ -2,7 +2,6 @@ package inferenceprover
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
@@ -12,7 +11,6 @@ import (
 
 // Derive returns the set that opens what [inference.Enrolment.Derive] gives, if the models' proofs were for these outcomes, on these subjects, which need no model.
 // The outcomes are by record and then by model, and are kept. The blinders follow from them, so nothing of those proofs need have been kept.
-// Its own commitments are fresh for each call, so two of them do not show whether they hold the same. They can get no coin.
 func (t *TestSet) Derive(ctx context.Context, schema inference.Schema, subjects []inference.Subject, outcomes []int32, workers int) (*TestSet, error) {
 	models, tables, pages := len(subjects), len(schema.Rows), len(t.Pages)
 	if t.Tables() != 1 || schema.DerivedPages != t.PageSize || models != len(schema.Features) || len(outcomes) != models*t.Records {
@@ -24,9 +22,7 @@ func (t *TestSet) Derive(ctx context.Context, schema inference.Schema, subjects 
 			rows[int(record)*tables+table] = int(t.rows[place])
 		}
 	}
-	var seed [32]byte
-	rand.Read(seed[:])
-	return enrol(ctx, nil, schema, outcomes, rows, seed, workers, func(derived *TestSet) []group.Scalar {
+	return enrol(ctx, nil, schema, outcomes, rows, t.seed, workers, func(derived *TestSet) []group.Scalar {
 		ofPacks, column := make([]group.Scalar, derived.Packs()*pages), make([]uint16, t.Records)
 		for model, value := range derived.PlaceValues() {
 			for place, record := range t.recordAt {

@@ -100,9 +100,6 @@ func (c *loader) load(k int, bits []uint64, each func(i int)) {
 			c.wires[circuit.Feature(f)] = int64(features[f]) - int64(limits.Min)
 		}
 		c.assign(features, c.wires)
-		if choose := c.Model.Program.Choose; choose != nil {
-			choose(c.commitment.outcomes[c.Place(k, i)], c.wires)
-		}
 		writeBits(c.Model, bits[i:], c.Run, c.wires)
 		if each != nil {
 			each(i)

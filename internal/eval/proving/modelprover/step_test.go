@@ -85,7 +85,6 @@ type stepCheat struct {
 	bin    bool // one feature is not the bin that was committed
 	recent bool // and the report brings a commitment to that
 	total  bool // one total is not what the outcomes give
-	unsaid bool // it states no more withdrawals than are allowed
 }
 
 var stepKey = identity.NewKey()
@@ -99,7 +98,7 @@ func (r *firstRound) answer(t testing.TB, f *form.Form, withdrawn []int, c stepC
 		column := lists.Map(lists.UpTo[int](len(r.kinds)), func(record int) uint16 { return uint16(bins[record*len(r.finalists)]) })
 		commitments[0] = r.CommitmentTo(t, f.OfFinalist(r.finalists[0]), column)
 	}
-	results := must(r.CommitStep(t.Context(), f, m, bins, withdrawn, 1))
+	results := must(must(r.ForStep(t.Context(), f, m, bins, 1)).Commit(t.Context(), f, m, 1))
 	if c.by > 0 {
 		results = must(results.Falsified(t.Context(), c.by))
 	}
@@ -107,11 +106,8 @@ func (r *firstRound) answer(t testing.TB, f *form.Form, withdrawn []int, c stepC
 		results = results.Unchecked()
 		results.Counts[0]++
 	}
-	if c.unsaid {
-		results = results.Unchecked()
-		results.Counts[len(results.Counts)-1] = uint64(f.Spec.Noise.Withdrawals)
-	}
-	counts := form.RoundOf(f.Spec, f.Tally).Counts(results.Counts, f.Enrolment.Records)
+	round := form.RoundOf(f.Spec, f.Tally)
+	counts := round.Counts(results.Counts, round.Sum(m.Losses, r.kinds, results.Outcomes, withdrawn), f.Enrolment.Records, uint64(f.Spec.Noise.Withdrawals))
 	plaintext = f.Plaintext(counts, f.Noise(stepKey, counts))
 	report := &wire.Report{TallyId: f.Tally.Id, NoiseWidth: f.Tally.NoiseWidth, Outcomes: commitments, Attachment: wire.Hash(nil)}
 	report.Proved = must(tallyprover.SeededReport(f.Key, must(f.Statement()), plaintext, nil, [32]byte{3}))
@@ -200,7 +196,7 @@ func TestOneFalseClassBinOrWeightIsRefused(t *testing.T) {
 			stepCheat
 		}{
 			"the next class":             {lengths, stepCheat{by: 1}},
-			"the class before":           {lengths, stepCheat{by: centred.Classes}},
+			"the class before":           {lengths, stepCheat{by: centred.Classes - 1}},
 			"a count of lengths":         {lengths, stepCheat{total: true}},
 			"a bin read for the lengths": {lengths, stepCheat{bin: true}},
 			"a bin read for the sums":    {sums, stepCheat{bin: true}},
@@ -214,26 +210,6 @@ func TestOneFalseClassBinOrWeightIsRefused(t *testing.T) {
 			if v := proving.Check([]proving.Sent{good, bad}); v[0].Inference != nil || v[1].Row != nil || !errors.Is(v[1].Inference, proving.ErrFalse) {
 				t.Errorf("%s, %s: the verdicts are %v", name, lie, v)
 			}
-		}
-	}
-}
-
-// C3700. With adjustments in place of this, one hospital could choose the winner.
-func TestAHospitalLeavesOutTheSameFewPatientsForEveryFinalist(t *testing.T) {
-	r := newFirstRound(t, 100, 5, 1, func(*wire.ChallengeSpec) {})
-	lengths, sums := r.step(wire.Step_KIND_LENGTHS, 0), r.step(wire.Step_KIND_SUMS, centred.Classes-1) // in which the next level is that of those who have withdrawn
-	sent := func(f *form.Form, withdrawn []int, c stepCheat) proving.Sent {
-		s, _ := r.answer(t, f, withdrawn, c)
-		return s
-	}
-	for lie, s := range map[string]proving.Sent{
-		"one more for one finalist":  sent(sums, nil, stepCheat{by: 32}),
-		"one less for one finalist":  sent(sums, []int{0}, stepCheat{by: 32}),
-		"too many in the sums":       sent(sums, []int{1, 2, 3, 4}, stepCheat{unsaid: true}),
-		"too many among the lengths": sent(lengths, []int{1, 2, 3, 4}, stepCheat{unsaid: true}),
-	} {
-		if v := proving.Check([]proving.Sent{s})[0]; v.Row != nil || !errors.Is(v.Inference, proving.ErrFalse) {
-			t.Errorf("%s: the verdict is %v", lie, v)
 		}
 	}
 }
@@ -272,7 +248,7 @@ func BenchmarkStep(b *testing.B) {
 				work := must(modelprover.WorkOf(sent.Model, size[1], f.Tally.Sampling))
 				for b.Loop() {
 					began := time.Now()
-					results := must(r.CommitStep(b.Context(), f, sent.Model, r.bins, nil, 1))
+					results := must(must(r.ForStep(b.Context(), f, sent.Model, r.bins, 1)).Commit(b.Context(), f, sent.Model, 1))
 					b.ReportMetric(float64(time.Since(began))/float64(work.Commit.Total()+work.Evaluation), "commit")
 					must(results.ProveIn(func(stage inferenceprover.Stage, run func(context.Context, int) error) error {
 						began := time.Now()

@@ -102,7 +102,12 @@ func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 		outcomes[i] = uint16((int(outcomes[i]) + by) % r.model.Circuit.Outcomes(tables-1))
 	}
 	r.prove = inferenceprover.ProveUnchecked
-	return r.with(ctx, outcomes, 1)
+	r.commitment, err = r.set.enrolled.CommitTo(ctx, r.subject, outcomes, 1)
+	if err != nil {
+		return nil, err
+	}
+	r.Outcomes = outcomes
+	return &r, r.count()
 }
 
 // Digest returns what the hospital asks its coin for.

@@ -34,7 +34,7 @@ const (
 	// perCount is for each record in each table.
 	perCount = 5 * time.Nanosecond
 	// These are for each record and finalist of a step of a centred round, and for each of its tables.
-	perDerivedBin, perDerivedTable = 70 * time.Nanosecond, 60 * time.Microsecond
+	perDerivedBin, perDerivedTable = 60 * time.Nanosecond, 60 * time.Microsecond
 	// An integer model's cost allows too little for loading records of over fittedFeatures. Each ten more take perTenFeatures beyond it.
 	fittedFeatures, perTenFeatures = 32, 14 * time.Nanosecond
 	// checkedInANanosecond is how many features pass through their checksum in that time.

@@ -42,7 +42,7 @@ def pairs(c: Consortium, clients: Clients, rng: random.Random) -> None:
     clients.start_reading()
     each(lambda team: clients.submit(team, "closing"), c.teams[1:])
     last = each(lambda team: compare(clients, team, "closing"), c.teams)[-1]
-    clients.call("choose a pair", "final", "choose", last["tally"], "--key", f"teams/{last['team']}.key", must_fail="561")
+    clients.call("choose a pair", "final", "choose", last["tally"], "--key", f"teams/{last['team']}.key", challenge="closing", must_fail="561")
     clients.load(0.3, ["exact", "noisy"], at_most=24)
     compare_through_faults(c, clients, rng, ["exact", "noisy", "study"], closes + 3)
 

@@ -94,6 +94,11 @@ def is_first(score):
     return not score["final"] and not score.get("rescores")
 
 
+def is_entered(h: History, status: dict) -> bool:
+    """Whether a submission is rightly saved only for a final, since its challenge has no leaderboard. Promise 65 gives its team a finalist."""
+    return status["stage"] == "entered" and h.challenges[status["challenge"]].get("sealed", False)
+
+
 def is_pair(h, shown):
     return "against" in h.models.get(shown["model_sha256"], {})
 
@@ -242,7 +247,10 @@ def stalls(h):
     waits = [("saved", c["sent"], c["at"], saving) for c in h.submits if "answer" in c or c["reason"] in UNKNOWN]
     for c in h.confirmed:
         score = h.last_scores.get(c["answer"]["tally"])
-        if c["answer"]["tally"] not in aside and h.last_boards:
+        if is_entered(h, c["answer"]):  # so it waits only from the close, and for its team's finalist
+            score = next((s for s in h.last_scores.values() if (s["team"], s["challenge"]) == (c["team"], c["challenge"])), None)
+            waits.append(("published", closing_time(h, c["challenge"]), h.published(score) if score else end, published))
+        elif c["answer"]["tally"] not in aside and h.last_boards:
             waits.append(("published", c["at"], h.published(score) if score else end, published))
     for (what, a, b, done), (start, stop) in itertools.product(waits, periods):
         a, b = max(a, start), min(b, stop)
@@ -349,7 +357,7 @@ def scores_publish(h):
         if status["stage"] == "collecting" and has_no_safe_cohort(h, status["challenge"]):
             excused += 1
             yield status.get("held"), f"tally {status['tally']} can have no cohort, and does not say why"
-        elif status["stage"] != "set aside":
+        elif status["stage"] != "set aside" and not is_entered(h, status):
             yield status["stage"] == "published", f"tally {status['tally']} is left {status['stage']}: {status.get('held') or status.get('waits_for')}"
     for c in h.closing("team status") + h.closing("leaderboard") + h.closing("consortium"):
         yield "answer" in c and c["answer"].get("pending", 0) <= excused, f"in the end, {c.get('answer', {}).get('pending')} pending; {describe(h, c)}"
@@ -770,7 +778,7 @@ def budget(h):
             cost = share_spent(terms, scores)
             stated = max((s["privacy"]["budget_spent"] for s in scores), default=0)
             yield cost <= part_of_the_budget(terms["noise"]) and cost <= stated * 1.001, f"the scores of {name} cost {cost:.4f} of its budget, and state {stated:.4f}"
-        saved = collections.Counter(s["team"] for s in h.last_statuses.values() if s["challenge"] == name)
+        saved = collections.Counter(s["team"] for s in h.last_statuses.values() if s["challenge"] == name and not is_entered(h, s))
         for team, count in saved.items():
             yield count <= terms["noise"]["scores_per_team"], f"{team} has {count} submissions to {name}"
         for c in h.submits:
@@ -783,7 +791,7 @@ def extent_of_proofs(h):
     for score in h.scores.values():
         sample, proof = h.challenges[score["challenge"]]["proof_sample"], score["proof"]
         enrolled = sum(len(t["y"]) for t in h.panel(score).values())
-        due = "none" if not sample or not models.can_be_proved(h.models[score["model_sha256"]]) else "exact" if score["final"] or enrolled <= sample else "sampled"
+        due = "none" if not sample or h.challenges[score["challenge"]].get("external") or not models.can_be_proved(h.models[score["model_sha256"]]) else "exact" if score["final"] or enrolled <= sample else "sampled"
         enough = {"none": 0, "exact": score["records"], "sampled": score["records"] // math.ceil(enrolled / (sample or 1))}[due]
         yield (proof["extent"] == due and score["inference_proved"] == (due != "none") and proof["records"] >= enough
                and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
@@ -802,7 +810,7 @@ def allowed_sigma(score):
 def deviation_of(score, figure):
     """A rough standard deviation of the noise in an AUROC or a balanced accuracy, and of how many the smallest class is clear of 0."""
     counts, sigma = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"]), allowed_sigma(score)
-    counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it, which takes the noise's mean off too
+    counts = counts - (counts.sum() - score["records"]) / counts.size  # as metrics.md has it, which takes the noise's mean off too
     rows = counts.sum(1, keepdims=True)
     if figure == "auroc":
         below = (counts.cumsum(1) - counts / 2) / rows
@@ -848,7 +856,7 @@ def metrics(h):
                 negative, positive = np.array(table["histogram"])
                 wanted["auroc"] = positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum()
             yield all(table["metrics"].get(k) is not None and math.isclose(table["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
-    for board in h.last_boards:
+    for board in (b for b in h.last_boards if not h.challenges[b["challenge"]].get("sealed")):  # which is ranked as 3403 has it
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
             sign = -1 if board["answer"]["rank_by"] in LOSSES else 1

@@ -113,7 +113,7 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 }
 
 func computeEach(metrics []Metric, from map[source]samples) (m Metrics, doubts map[string]doubt) {
-	m = Metrics{Intervals: make(map[string]Interval, len(metrics))}
+	m = Metrics{Intervals: map[string]Interval{}} // with no room to spare, since a client holds one for each class of each score
 	for i := range metrics {
 		metric := &metrics[i]
 		s, ok := from[metric.source]

@@ -13,10 +13,9 @@ func (t *table) fewest(records, draws float64) float64 {
 	return max(records-float64(swampedWithin*math.Sqrt(t.noise.variance*draws)), 0)
 }
 
-// fewestRecords returns the least number of records that the table's figures are over, or with summed its sums.
+// fewestRecords returns the least number of records that the table's figures are over, or with summed its sums, given its [Counts.truths].
 // It is never more than they were divided by.
-func (c Counts) fewestRecords(summed bool) float64 {
-	t := c.truths()
+func (c Counts) fewestRecords(t *table, summed bool) float64 {
 	over := divisor{records: t.total, variance: t.noiseVariance(func(int, int) float64 { return 1 })}
 	if c.Signed == nil {
 		return over.records

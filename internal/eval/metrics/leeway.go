@@ -73,10 +73,8 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 	}
 	bounds, leeway := t.numberLeeway, map[string]float64{}
 	switch {
-	case t.HasClasses() && t.Method.BoundsTrustCounts:
-		return t.withAskedLeeway(t.rough.Leeway(t.Matrix, most), most)
 	case t.HasClasses():
-		return t.withAskedLeeway(t.rough.leewayOn(sizesOf(t.truths(), t.fewestRecords(false)), most), most)
+		return t.classLeeway(most)
 	case t.Kind == target.Survival:
 		bounds = survivalLeeway
 	case t.Loss != nil || (!t.Method.BoundsTrustCounts && (t.Errors != nil || t.Signed != nil)):
@@ -92,13 +90,15 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 	return leeway
 }
 
-// withAskedLeeway completes the bounds of a table of classes, for the figures that only some targets ask for.
-func (t *Scored) withAskedLeeway(leeway map[string]float64, most []uint64) map[string]float64 {
+// classLeeway is for a table of classes. It adds the bounds of the figures that only some targets ask for.
+func (t *Scored) classLeeway(most []uint64) (leeway map[string]float64) {
 	truths, bounds := t.truths(), map[string]float64{}
 	shareOf := func(moved uint64, records float64) float64 { return min(float64(moved)/max(records, 1), 1) }
-	sizes, inSums := sizesOf(truths, t.fewestRecords(false)), t.fewestRecords(true)
+	sizes, inSums := sizesOf(truths, t.fewestRecords(truths, false)), t.fewestRecords(truths, true)
 	if t.Method.BoundsTrustCounts {
-		sizes, inSums = classSizes{actual: truths.rows, records: truths.total}, truths.total
+		leeway, sizes, inSums = t.rough.Leeway(t.Matrix, most), classSizes{actual: truths.rows, records: truths.total}, truths.total
+	} else {
+		leeway = t.rough.leewayOn(sizes, most)
 	}
 	share := shareOf(slices.Max(most), sizes.records)
 	for _, l := range loss.Of(t.Target) {
@@ -162,7 +162,7 @@ func (t *Scored) errorLeeway(truths *table, moved float64) map[string]float64 {
 	}
 	most, records, seen := t.greatestError(), truths.inAll(), square(*rmse)
 	if !t.Method.BoundsTrustCounts {
-		records = t.fewestRecords(true)
+		records = t.fewestRecords(t.truths(), true)
 	}
 	change := min(moved/records, 1) * most
 	squares := float64(change * most)

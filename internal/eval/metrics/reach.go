@@ -22,7 +22,7 @@ type neighbourhood struct {
 
 // rangeOver returns the least and the greatest that a metric's formula gives there. An end is infinite if the figure can be undefined.
 func (m *Metric) rangeOver(n neighbourhood) Interval {
-	c := climb{metric: m, neighbourhood: n, moved: *n.table}
+	c := climb{metric: m, neighbourhood: n, moved: *n.table, product: make([]float64, len(n.rows)*len(n.columns))}
 	fresh := newTable(len(n.rows), len(n.columns))
 	// The tables of a neighbourhood stand for true counts, so no rule for noise applies to them.
 	c.moved.cells, c.moved.rows, c.moved.columns, c.moved.noise = fresh.cells, fresh.rows, fresh.columns, noise{}
@@ -41,7 +41,8 @@ func (m *Metric) rangeOver(n neighbourhood) Interval {
 type climb struct {
 	metric *Metric
 	neighbourhood
-	moved table
+	moved   table
+	product []float64 // what [climb.spread] last returned
 }
 
 // A position is the table on that surface at which a weighted sum of the cells is greatest. Its heading has those weights.
@@ -94,7 +95,7 @@ func (c *climb) ascend(at position, centre, side float64) float64 {
 }
 
 func (c *climb) towards(heading []float64, side float64) position {
-	t, move := &c.moved, c.spread(heading)
+	t, move, slopes := &c.moved, c.spread(heading), make([]float64, len(heading))
 	clear(t.rows)
 	clear(t.columns)
 	t.total = 0
@@ -110,15 +111,16 @@ func (c *climb) towards(heading []float64, side float64) position {
 	}
 	for i, row := range c.cells {
 		for j := range row {
-			move[i*len(row)+j] = side * slope(i, j)
+			slopes[i*len(row)+j] = side * slope(i, j)
 		}
 	}
-	return position{side * value, heading, c.scaled(move)}
+	return position{side * value, heading, c.scaled(slopes)}
 }
 
 // spread multiplies weights by the covariance of the cells, in which each part has been widened to the neighbourhood's size.
-func (n neighbourhood) spread(weights []float64) []float64 {
-	product, ofNoise := make([]float64, len(weights)), float64(square(n.ofNoise)*n.noise.variance)
+func (c *climb) spread(weights []float64) []float64 {
+	n, product := c.neighbourhood, c.product
+	ofNoise := float64(square(n.ofNoise) * n.noise.variance)
 	var mean float64
 	for i := 0; n.noise.centred && i < len(n.rows); i++ {
 		mean += dot(n.noise.draws.cells[i], weights[i*len(n.columns):]) / n.draws()
@@ -136,8 +138,8 @@ func (n neighbourhood) spread(weights []float64) []float64 {
 }
 
 // scaled divides weights, in place, by how far their sum can move. It clears them if that cannot move at all.
-func (n neighbourhood) scaled(weights []float64) []float64 {
-	reach := math.Sqrt(dot(weights, n.spread(weights)))
+func (c *climb) scaled(weights []float64) []float64 {
+	reach := math.Sqrt(dot(weights, c.spread(weights)))
 	if !(reach > 0 && reach <= math.MaxFloat64) {
 		clear(weights)
 		return weights

@@ -2,7 +2,6 @@ package metrics
 
 import (
 	"math"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -40,8 +39,11 @@ type enclosure func(*table) (Interval, bool)
 type count interface{ uint64 | int64 }
 
 func newTable(rows, columns int) *table {
-	cells := slices.Collect(slices.Chunk(make([]float64, rows*columns), columns))
-	return &table{cells: cells, rows: make([]float64, rows), columns: make([]float64, columns)}
+	cells, all := make([][]float64, rows), make([]float64, rows*columns+rows+columns)
+	for i := range cells {
+		cells[i], all = all[:columns:columns], all[columns:]
+	}
+	return &table{cells: cells, rows: all[:rows:rows], columns: all[rows:]}
 }
 
 func tableOf[C count](counts [][]C, bins *binning.Bins) *table {

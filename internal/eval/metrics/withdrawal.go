@@ -30,14 +30,14 @@ func (t *Scored) leewayOfMissing(records uint64) map[string]float64 {
 	case t.Method.BoundsTrustCounts && t.hasSums() && t.Signed.Records > 0:
 		t.addLeewayOfSums(leeway, min(float64(records)/float64(max(t.Signed.Records-t.Signed.Withdrawable, 1)), 1))
 	case !t.Method.BoundsTrustCounts && t.Kind == target.Region:
-		t.addLeewayOfSums(leeway, min(float64(records)/t.fewestRecords(true), 1))
+		t.addLeewayOfSums(leeway, min(float64(records)/t.fewestRecords(t.truths(), true), 1))
 	}
 	if bound, found := leeway["clipped_r2"]; found && t.Kind == target.Number {
 		// A missing record also changes the spread of the truths, by its own distance and by moving their mean.
 		truths := t.values()
 		spread, inAll := truths.leastVariance(), truths.total
 		if !t.Method.BoundsTrustCounts {
-			inAll = t.fewestRecords(false)
+			inAll = t.fewestRecords(t.truths(), false)
 		}
 		span := float64(t.Grid[len(t.Grid)-1] - t.Grid[0])
 		change := float64(records) / inAll * t.Loss.Clip * (t.Loss.Clip + 2*span) / spread

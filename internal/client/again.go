@@ -90,7 +90,7 @@ func (c *Client) withSameBoardBins(ctx context.Context, key *identity.Key, spec 
 		if err != nil {
 			return nil, err
 		}
-		return statusOf(v, t)
+		return c.statusOf(v, t)
 	})
 	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
 		return nil, nil // the members refuse a key that is unknown or revoked

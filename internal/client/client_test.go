@@ -368,6 +368,14 @@ func (s *scene) testLeaderboard(t *testing.T) {
 	if got := tallies(cl); !slices.Equal(got, []uint64{1, 2, 3}) || longest.Load() != 1 {
 		t.Errorf("got tallies %v from a page of %d rows, where one row was new", got, longest.Load())
 	}
+
+	onBoard, ofStatus := must(cl.Leaderboard(s.ctx, challenge)).Scores[1], must(cl.Status(s.ctx, s.id(1))).Score
+	if ofStatus.Metrics.Accuracy != onBoard.Metrics.Accuracy {
+		t.Error("a status worked out a score that the board holds")
+	}
+	if !sameScore(ofStatus, s.second.Score) {
+		t.Error("the score that a status took from the board is not its own")
+	}
 }
 
 func (s *scene) testSubmit(t *testing.T) {

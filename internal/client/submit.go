@@ -51,7 +51,7 @@ type Status struct {
 	Stage    ledger.Stage `json:"stage"`
 	WaitsFor string       `json:"waits_for,omitempty"`
 	Held     string       `json:"held,omitempty"`
-	// Score is set once it is published. It rests on the word of a quorum; its receipt shows more.
+	// Score is set once it is published. It rests on the word of a quorum; its receipt shows more. Treat it as read-only, like a board.
 	Score *score.Score `json:"score,omitempty"`
 
 	// Allowance does not show a later revocation, as [Client.Allowance] does.
@@ -259,20 +259,20 @@ func (s *Status) Err() error { return s.dropped }
 
 // Status returns where a submission stands, by its id.
 func (c *Client) Status(ctx context.Context, id []byte) (*Status, error) {
-	return lookUp(ctx, c, aboutSubmission(id), func(v *ledger.View) (*Status, error) { return statusOfSubmission(v, id) })
+	return lookUp(ctx, c, aboutSubmission(id), func(v *ledger.View) (*Status, error) { return c.statusOfSubmission(v, id) })
 }
 
 // TallyStatus is Status by the number of the submission's tally.
 func (c *Client) TallyStatus(ctx context.Context, number uint64) (*Status, error) {
-	return lookUp(ctx, c, aboutTally(number), func(v *ledger.View) (*Status, error) { return statusOfTally(v, number) })
+	return lookUp(ctx, c, aboutTally(number), func(v *ledger.View) (*Status, error) { return c.statusOfTally(v, number) })
 }
 
 // FindScore is [Client.Status], or with no id [Client.TallyStatus], for a caller that wants only the score.
 // If that is published, one member is enough, and the rest of the status may be old.
 func (c *Client) FindScore(ctx context.Context, id []byte, number uint64) (*Status, error) {
-	query, pick := aboutSubmission(id), func(v *ledger.View) (*Status, error) { return statusOfSubmission(v, id) }
+	query, pick := aboutSubmission(id), func(v *ledger.View) (*Status, error) { return c.statusOfSubmission(v, id) }
 	if id == nil {
-		query, pick = aboutTally(number), func(v *ledger.View) (*Status, error) { return statusOfTally(v, number) }
+		query, pick = aboutTally(number), func(v *ledger.View) (*Status, error) { return c.statusOfTally(v, number) }
 	}
 	status, err := lookUpFact(ctx, c, query, pick)
 	if err != nil || status.Score != nil {
@@ -285,7 +285,7 @@ func aboutTally(number uint64) *wire.Query {
 	return &wire.Query{About: &wire.Query_Tally{Tally: number}}
 }
 
-func statusOfTally(v *ledger.View, number uint64) (*Status, error) {
+func (c *Client) statusOfTally(v *ledger.View, number uint64) (*Status, error) {
 	t, err := v.Tally(number)
 	switch {
 	case wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND:
@@ -295,7 +295,7 @@ func statusOfTally(v *ledger.View, number uint64) (*Status, error) {
 	case t.Job != nil:
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "tally %d is a round of the training job %x, and no submission", number, t.Job)
 	}
-	return statusOf(v, t)
+	return c.statusOf(v, t)
 }
 
 func (c *Client) statusIn(w *wire.StateProof, id []byte, minHeight uint64) (*Status, error) {
@@ -303,18 +303,18 @@ func (c *Client) statusIn(w *wire.StateProof, id []byte, minHeight uint64) (*Sta
 	if err != nil {
 		return nil, err
 	}
-	return statusOfSubmission(view, id)
+	return c.statusOfSubmission(view, id)
 }
 
-func statusOfSubmission(v *ledger.View, id []byte) (*Status, error) {
+func (c *Client) statusOfSubmission(v *ledger.View, id []byte) (*Status, error) {
 	t, err := v.Submission(id)
 	if err != nil {
 		return nil, err
 	}
-	return statusOf(v, t)
+	return c.statusOf(v, t)
 }
 
-func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
+func (c *Client) statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	if t.Step != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, `number %d is a step of a centred round, and no submission; "tallyboard receipt %[1]d" checks it`, t.Number)
 	}
@@ -365,6 +365,6 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	status.Score, err = score.Of(s.Spec, s.Panel, row)
+	status.Score, err = c.scoreOf(s.Spec, s.Panel, row)
 	return status, err
 }

@@ -90,6 +90,8 @@ class Challenge:
         terms["organiser_key"] = "00" * 32  # the rehearsal puts its own in
         for key, value in self.changes.items():
             (terms["noise"] if key == "scores_per_team" else terms)[key] = value
+        if terms.get("centred_round"):
+            terms["noise"]["withdrawals"] = 2  # the most that it allows
         (folder / "challenge.toml").write_text(tomlkit.dumps(terms))
         table.public.to_csv(folder / "sample.csv", index=False)
         (folder / "records").mkdir()

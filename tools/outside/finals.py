@@ -12,6 +12,7 @@ import numpy as np
 
 import models
 from consortium import Consortium, each, timestamp, until, write
+from patients import withdraw
 from scenarios import Clients, churn, expect, fronts_for, scenario
 
 NAME, TEAMS, HOSPITALS, RECORDS_EACH = "sealed", 7, 7, 300
@@ -96,7 +97,8 @@ def collect_the_result(c: Consortium, clients: Clients) -> None:
 
 @scenario
 def sealed_final(c: Consortium, clients: Clients, rng: random.Random) -> None:
-    """The template's sealed final. One absent hospital after another holds up each of its three parts, in which everyone loses power, disks are emptied, and a member lies."""
+    """The template's sealed final. One absent hospital after another holds up each of its three parts, in which everyone loses power, disks are emptied, and a member lies.
+    A patient withdraws before each step."""
     c.rogues.add("m1")
     c.found(hospitals=HOSPITALS, teams=TEAMS, disk="ext4")
     closes = up_to_the_close(c, clients, rng)
@@ -112,6 +114,8 @@ def sealed_final(c: Consortium, clients: Clients, rng: random.Random) -> None:
             time.sleep(1)
         until(lambda others=others: all(map(c.healthy, others)), 60)
         time.sleep(TIME_TO_REPORT)
+        if done > 1:  # noise hides one patient, but its hospital must still be able to answer, and truly
+            withdraw(c, clients, gate, "final", challenge=NAME, rows=[rng.randrange(200)], event="withdrew before a step")
         end_last_absence, end_absence = end_absence, c.begin("killed", following)
         with c.fault("lying", ["m1"], "mislead" if done == 2 else "cheat"):
             c.wipe(gate)

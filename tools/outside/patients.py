@@ -31,7 +31,7 @@ def admit_with_withdrawals(c, **terms):
     c.admit("patients", classes=3, noise=FAINT_NOISE, hospitals=c.hospitals[:5], sites=dict.fromkeys(c.hospitals, (5000, 5000)), edit=make_alike, **terms)
 
 
-def withdraw(c, clients, hospital, panel="test", queued=(), paused=False, challenge="patients", rows=ROWS):
+def withdraw(c, clients, hospital, panel="test", queued=(), paused=False, challenge="patients", rows=ROWS, event="withdrew"):
     """The command is given again until it says that the withdrawal is in force. It must hold from then on, saved or not, since no machine is lost whole.
     queued has the tallies whose reports surely have not left.
     A node that is paused cannot confirm it, and has nothing queued."""
@@ -41,7 +41,7 @@ def withdraw(c, clients, hospital, panel="test", queued=(), paused=False, challe
         return not error or "that is not yet saved" in error or (paused and error.startswith("the patients are withdrawn"))
     if not until(is_done, 90, step=1):
         raise RuntimeError(f"the patients of {hospital} could not withdraw")
-    c.history.write("withdrew", node=hospital, challenge=challenge, final=panel == "final", rows=list(rows), began=began, queued=list(queued))
+    c.history.write(event, node=hospital, challenge=challenge, final=panel == "final", rows=list(rows), began=began, queued=list(queued))
 
 
 def score_some(c, clients, rng, count=2, **options):

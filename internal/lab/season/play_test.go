@@ -79,8 +79,10 @@ func newGame(t testing.TB, w *world) *game {
 
 func (g *game) now() int64 { return g.c.At.TimeMs - g.opens }
 
-func (g *game) play() {
-	for at := g.nextBlock(); at < g.end && !g.t.Failed(); at = g.nextBlock() {
+func (g *game) play() { g.playUntil(g.end) }
+
+func (g *game) playUntil(end int64) {
+	for at := g.nextBlock(); at < end && !g.t.Failed(); at = g.nextBlock() {
 		g.c.ClockMs = g.opens + at
 		g.block(at, slices.Concat(g.hospitalsAct(at), g.membersDecrypt(), g.teamsSubmit(at), g.latecomersEnrol(at)))
 		g.noteTallies()

@@ -1,6 +1,7 @@
 package season
 
 import (
+	"cmp"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -14,19 +15,24 @@ import (
 var (
 	file  = flag.String("workload", "../../../workloads/season.json", "the workload whose faults of hospitals are played")
 	draws = flag.Int64("draws", 1, "how many draws of its victims to play, beginning with the file's own")
+	drawn = flag.Int64("workload-seed", 0, "the first draw's seed, in the place of the file's")
+	quota = flag.Int("quota", 600, "a team's scores in all, on which the fund depends")
 )
 
 // restartMs is how long a hospital takes to be heard again once its fault has ended.
 const restartMs = 2 * second
 
+// afterPhasesMs is how long the challenge stays open after the last submission.
+const afterPhasesMs = 10 * minute
+
 // worldOf plays a workload's first challenge. A hospital that lies does so for every team.
 func worldOf(t *testing.T, draw int64) *world {
 	file := lt.Must(workload.Parse(lt.Must(os.ReadFile(*file))))
-	file.Seed += 1000 * draw
+	file.Seed = cmp.Or(*drawn, file.Seed) + 1000*draw
 	planned := lt.Must(workload.Draw(file))
 	w := &world{
-		plan:   plan{hospitals: file.Hospitals.Count, teams: file.Teams.Count, quota: 600},
-		closes: planned.PhasesEnd().Milliseconds() + 10*minute, joins: never, victim: everyTeam, drainer: -1, rng: rand.New(rand.NewPCG(uint64(file.Seed), 1)),
+		plan:   plan{hospitals: file.Hospitals.Count, teams: file.Teams.Count, quota: *quota},
+		closes: planned.PhasesEnd().Milliseconds() + afterPhasesMs, joins: never, victim: everyTeam, drainer: -1, rng: rand.New(rand.NewPCG(uint64(file.Seed), 1)),
 		patience: planned.Challenges[0].Patience.Duration().Milliseconds(), outages: make([][]span, file.Hospitals.Count),
 	}
 	w.end = w.closes + day

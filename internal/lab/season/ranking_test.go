@@ -1,0 +1,54 @@
+package season
+
+import (
+	"flag"
+	"slices"
+	"testing"
+
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+)
+
+var (
+	ranking  = flag.Bool("ranking", false, "follow the ranking through each draw of the workload")
+	toTheEnd = flag.Bool("result", false, "then play on to the result, and check it and all the sums")
+)
+
+// apart counts as the benchmark does: the submissions that have a score, and none that the board ranks.
+// It also counts those whose first score the board does not rank, which is what is left if hospitals have no time for second ones.
+func (j *judge) apart() (all, byFirst int) {
+	for _, had := range j.had {
+		if !slices.ContainsFunc(had, func(g *group) bool { return g.isRanked }) {
+			all++
+		}
+		if !had[0].isRanked {
+			byFirst++
+		}
+	}
+	return all, byFirst
+}
+
+// The challenge is still open at both counts, so neither has the close's epoch or its fund.
+func TestTheRankingOfAWorkload(t *testing.T) {
+	if !*ranking {
+		t.Skip("give -ranking, with -workload")
+	}
+	for draw := range *draws {
+		g := newGame(t, worldOf(t, draw))
+		phasesEnd := g.closes - afterPhasesMs
+		g.playUntil(phasesEnd + 5*second)
+		apart, byFirst := g.judge.apart()
+		together := float64(g.judge.togetherMs) / float64(g.judge.lastMs)
+		teams, active := len(g.judge.ranked), len(g.judge.active)
+		g.playUntil(g.closes - second)
+		later, _ := g.judge.apart()
+		f, panel := g.judge.figures(), lt.Must(g.view.Panel(panelName))
+		t.Logf("draw %d: of %d, apart %d (%d by first scores), ten minutes on %d; teams %d/%d; together %.0f%%; reach %.1f%%; tallies %.2f; epoch %d/%d, %d gone, %d patches; rank %v; first p99 %d s",
+			draw, len(g.submitted), apart, byFirst, later, teams, active, 100*together, 100*f.reach, f.tallies,
+			g.judge.base.GetEpoch(), lt.Must(g.view.EpochsOf(challenge)).Current.Epoch, len(panel.Gone), len(panel.Patches), f.ranked, f.first.at(0.99)/second)
+		if *toTheEnd {
+			g.play()
+			g.judge.checkAllSums()
+			g.judge.checkResult()
+		}
+	}
+}

@@ -27,6 +27,26 @@ func (j *judge) apart() (all, byFirst int) {
 	return all, byFirst
 }
 
+// beyondAnyCells counts the submissions at whose time the hospitals that are down, and will return, alone hold over a tenth of the records
+// that are not lost for good. No way to form cells ranks those at once on a base that has these hospitals.
+func (w *world) beyondAnyCells() (count int) {
+	for _, s := range w.submitted {
+		var down, all uint64
+		for h, size := range w.size {
+			if up := w.upAt(h, s.at); up < w.end {
+				all += size
+				if up > s.at {
+					down += size
+				}
+			}
+		}
+		if 10*down > all {
+			count++
+		}
+	}
+	return count
+}
+
 // The challenge is still open at both counts, so neither has the close's epoch or its fund.
 func TestTheRankingOfAWorkload(t *testing.T) {
 	if !*ranking {
@@ -42,8 +62,8 @@ func TestTheRankingOfAWorkload(t *testing.T) {
 		g.playUntil(g.closes - second)
 		later, _ := g.judge.apart()
 		f, panel := g.judge.figures(), lt.Must(g.view.Panel(panelName))
-		t.Logf("draw %d: of %d, apart %d (%d by first scores), ten minutes on %d; teams %d/%d; together %.0f%%; reach %.1f%%; tallies %.2f; epoch %d/%d, %d gone, %d patches; rank %v; first p99 %d s",
-			draw, len(g.submitted), apart, byFirst, later, teams, active, 100*together, 100*f.reach, f.tallies,
+		t.Logf("draw %d: of %d, apart %d (%d by first scores, %d with any cells), ten minutes on %d; teams %d/%d; together %.0f%%; reach %.1f%%; tallies %.2f; epoch %d/%d, %d gone, %d patches; rank %v; first p99 %d s",
+			draw, len(g.submitted), apart, byFirst, g.beyondAnyCells(), later, teams, active, 100*together, 100*f.reach, f.tallies,
 			g.judge.base.GetEpoch(), lt.Must(g.view.EpochsOf(challenge)).Current.Epoch, len(panel.Gone), len(panel.Patches), f.ranked, f.first.at(0.99)/second)
 		if *toTheEnd {
 			g.play()

@@ -13,10 +13,10 @@ import (
 )
 
 var (
-	file  = flag.String("workload", "../../../workloads/season.json", "the workload whose faults of hospitals are played")
-	draws = flag.Int64("draws", 1, "how many draws of its victims to play, beginning with the file's own")
-	drawn = flag.Int64("workload-seed", 0, "the first draw's seed, in the place of the file's")
-	quota = flag.Int("quota", 600, "a team's scores in all, on which the fund depends")
+	file   = flag.String("workload", "../../../workloads/season.json", "the workload whose faults of hospitals are played")
+	draws  = flag.Int64("draws", 1, "how many draws of its victims to play, beginning with the file's own")
+	drawn  = flag.Int64("workload-seed", 0, "the first draw's seed, in the place of the file's")
+	revive = flag.Duration("revive", 0, "end every fault so long after the last phase, as the benchmark does when its clock stops")
 )
 
 // restartMs is how long a hospital takes to be heard again once its fault has ended.
@@ -31,7 +31,7 @@ func worldOf(t *testing.T, draw int64) *world {
 	file.Seed = cmp.Or(*drawn, file.Seed) + 1000*draw
 	planned := lt.Must(workload.Draw(file))
 	w := &world{
-		plan:   plan{hospitals: file.Hospitals.Count, teams: file.Teams.Count, quota: *quota},
+		plan:   plan{hospitals: file.Hospitals.Count, teams: file.Teams.Count, quota: 600},
 		closes: planned.PhasesEnd().Milliseconds() + afterPhasesMs, joins: never, victim: everyTeam, drainer: -1, rng: rand.New(rand.NewPCG(uint64(file.Seed), 1)),
 		patience: planned.Challenges[0].Patience.Duration().Milliseconds(), outages: make([][]span, file.Hospitals.Count),
 	}
@@ -41,8 +41,12 @@ func worldOf(t *testing.T, draw int64) *world {
 	}
 	for i, victims := range lt.Must(file.Victims(nil)) {
 		f := file.Faults[i]
+		end := f.End()
+		if *revive > 0 {
+			end = min(end, planned.PhasesEnd()+*revive)
+		}
 		for _, h := range victims {
-			switch during := (span{f.At.Duration().Milliseconds(), f.End().Milliseconds()}); {
+			switch during := (span{f.At.Duration().Milliseconds(), end.Milliseconds()}); {
 			case !f.Who.IsHospital():
 			case f.Do == workload.Stall:
 				w.mute = liar{h, during}

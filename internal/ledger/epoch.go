@@ -88,6 +88,10 @@ func (s *step) reviewBase(name string) {
 	if len(turns.Teams) > 0 { // until then an epoch costs nothing
 		toBeat += base.GetTolerance() / widenShare
 	}
+	// Those that are gone use up tolerance that brief absences need. A base without just those leaves most scores ranked.
+	if !mustChange && len(kept) < len(base.Seats) && s.manyTeamsWait(name) {
+		choices, toBeat = choices[1:], 0
+	}
 	if !mustChange {
 		choices = choices[:1]
 		// A patch that no sum has lacked can be made anew, to suit those that are back.
@@ -117,6 +121,12 @@ func (s *step) reviewBase(name string) {
 		}
 		return
 	}
+}
+
+// manyTeamsWait reports whether more teams wait for a second score to begin than a board may leave behind.
+func (s *step) manyTeamsWait(name string) bool {
+	turns := state.Turns.Edit(s.View, name)
+	return 100*len(turns.Queue) > mostBehindPercent*len(turns.Teams)
 }
 
 // mayWiden reports whether an epoch may begin that scores could do without. The board must have caught up, so that a hospital

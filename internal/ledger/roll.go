@@ -128,7 +128,7 @@ func (s *step) callRoll(name string) {
 		}
 	}
 	s.stirredPanels[name] = true
-	if hasReturn || !slices.Equal(gone, panel.Gone) {
+	if hasReturn || !slices.Equal(gone, panel.Gone) || (len(gone) > 0 && s.baseOf(name).GetTolerance() > 0 && s.manyTeamsWait(name)) {
 		panel.Gone = gone
 		s.reviewBase(name)
 	}

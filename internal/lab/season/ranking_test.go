@@ -2,6 +2,7 @@ package season
 
 import (
 	"flag"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -71,4 +72,26 @@ func TestTheRankingOfAWorkload(t *testing.T) {
 			g.judge.checkResult()
 		}
 	}
+}
+
+// One hospital of 60 is gone, and with its cell takes up most of the tolerance. Others then come and go, one at a time.
+func TestABaseDropsTheGoneWhenTeamsWait(t *testing.T) {
+	w := &world{plan: plan{hospitals: 60, teams: 20, quota: 600}, closes: hour, end: day, joins: never, patience: 150 * second, drainer: -1,
+		size: slices.Repeat([]uint64{1000}, 60), outages: make([][]span, 60), rng: rand.New(rand.NewPCG(1, 1))}
+	w.takeDown(0, 5*second, never)
+	for i := range 4 {
+		w.takeDown(10+12*i, 10*second+int64(i)*2*minute, 2*minute)
+	}
+	w.drawSites()
+	for i := range 160 {
+		w.submit(submission{at: int64(i) * 3 * second, team: i % w.teams, quality: 0.8 + float64(i)/1e4, failsAt: -1})
+	}
+	g := newGame(t, w)
+	g.playUntil(8*minute + 5*second)
+	if apart, _ := g.judge.apart(); apart > 0 || slices.Contains(g.judge.base.Seats, 0) {
+		t.Errorf("%d of 160 are ranked apart, on a base of %d hospitals", apart, len(g.judge.base.Seats))
+	}
+	g.play()
+	g.judge.checkAllSums()
+	g.judge.checkResult()
 }

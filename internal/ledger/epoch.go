@@ -88,14 +88,13 @@ func (s *step) reviewBase(name string) {
 	if len(turns.Teams) > 0 { // until then an epoch costs nothing
 		toBeat += base.GetTolerance() / widenShare
 	}
-	// Those that are gone use up tolerance that brief absences need. A base without just those leaves most scores ranked.
-	if !mustChange && len(kept) < len(base.Seats) && s.manyTeamsWait(name) {
-		choices, toBeat = choices[1:], 0
-	}
 	if !mustChange {
 		choices = choices[:1]
-		// A patch that no sum has lacked can be made anew, to suit those that are back.
-		if wider, _ := c.widest(choices[0]); recordsOf(panel, wider) <= toBeat && panel.UnusedPatches == 0 {
+		switch wider, _ := c.widest(choices[0]); {
+		case recordsOf(panel, wider) > toBeat:
+		case len(kept) < len(base.Seats) && s.manyTeamsWait(name): // the gone use up tolerance that brief absences need
+			choices[0], toBeat = remaining(panel, slices.Clone(base.Seats)), 0
+		case panel.UnusedPatches == 0: // one that no sum has lacked can be made anew, to suit those that are back
 			return
 		}
 		turns.CouldWiden = !s.mayWiden(name)

@@ -137,7 +137,7 @@ func (s *step) callRoll(name string) {
 // callInDebts returns the seats that have kept a proved model's second score waiting for the patience, while most others have reported.
 // A team can build a model that is not proved so that it fails at one hospital. That makes no debt, and is given up instead.
 func (s *step) callInDebts(name string) (debtors []uint32) {
-	spec, base := s.SpecOf(name), s.baseOf(name)
+	spec, base := s.SpecOf(name), s.baseOfDebts(name)
 	patienceMs, stallMs := form.PatienceMs(spec), int64(spec.StallMs)
 	latestMs := max(patienceMs, stallMs) + min(max(patienceMs, stallMs), lapseStalls*stallMs)
 	for _, t := range s.openSeconds(name) {
@@ -166,6 +166,18 @@ func (s *step) callInDebts(name string) (debtors []uint32) {
 		}
 	}
 	return debtors
+}
+
+// baseOfDebts returns the base from whose beginning debts run. An epoch that has a tolerance and only drops hospitals forgives none,
+// since a debtor can bring one on.
+func (v *View) baseOfDebts(name string) *wire.Base {
+	for base := v.baseOf(name); ; {
+		before := state.EpochBases.Get(v, state.PairID(name, state.NumberID(base.GetEpoch()-1)))
+		if before == nil || base.Tolerance == 0 || slices.ContainsFunc(base.Seats, func(seat uint32) bool { return !has(before.Seats, seat) }) {
+			return base
+		}
+		base = before
+	}
 }
 
 // isCatchingUp reports whether a debt may be that of an honest hospital: one that has been away for less than the patience,

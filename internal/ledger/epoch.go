@@ -12,7 +12,7 @@ import (
 // its base. New scores are sealed over the base, less the hospitals that are absent, and [state.Ranks] says which scores a board ranks.
 // Every hospital in a cell is asked all the same, since one that has stalled comes back only by delivering.
 //
-// An epoch begins when hospitals that are gone or revoked cost the base more than its tolerance, or others would add enough.
+// An epoch begins when hospitals that are gone or revoked cost the base more than its tolerance, or less while many teams wait, or others would add enough.
 // Each team's best is then scored over the new base (best.go, rescore.go), and the board follows once that has nearly every team.
 //
 // A challenge's result is on identical patients. So if no final decides it, the close begins an epoch with no tolerance.
@@ -72,9 +72,9 @@ func (s *step) reviewBase(name string) {
 	if epochs.GetResult() && !slices.ContainsFunc(s.agenda.Collecting, s.isOn(name)) {
 		return
 	}
-	records, kept := recordsOf(panel, base.GetSeats()), remaining(panel, slices.Clone(base.GetSeats()))
+	records, kept, split := recordsOf(panel, base.GetSeats()), remaining(panel, slices.Clone(base.GetSeats())), c.history
 	if len(kept) < len(base.GetSeats()) {
-		kept, _ = c.widest(kept)
+		kept, split = c.widest(kept)
 	}
 	// The best choice leaves out those that are gone or long away. If that makes no cohort, a hospital that has to stay out is better than none.
 	seated := func() []uint32 { return unrevoked(panel, celled(panel)) }
@@ -90,15 +90,18 @@ func (s *step) reviewBase(name string) {
 	}
 	if !mustChange {
 		choices = choices[:1]
-		switch wider, _ := c.widest(choices[0]); {
-		case recordsOf(panel, wider) > toBeat:
-		case len(kept) < len(base.Seats) && s.manyTeamsWait(name): // the gone use up tolerance that brief absences need
-			choices[0], toBeat = remaining(panel, slices.Clone(base.Seats)), 0
-		case panel.UnusedPatches == 0: // one that no sum has lacked can be made anew, to suit those that are back
+		wider, _ := c.widest(choices[0])
+		widens, drops := recordsOf(panel, wider) > toBeat, len(kept) < len(base.Seats) && s.manyTeamsWait(name)
+		if !widens && !drops && panel.UnusedPatches == 0 { // one that no sum has lacked can be made anew, to suit those that are back
 			return
 		}
 		turns.CouldWiden = !s.mayWiden(name)
 		if turns.CouldWiden {
+			return
+		}
+		if drops && !widens { // The gone use up tolerance that brief absences need. Teams can bring this on, so it spends no patch.
+			c.remember(split)
+			s.beginEpoch(name, kept, s.toleranceOf(name, kept))
 			return
 		}
 	}
@@ -122,10 +125,11 @@ func (s *step) reviewBase(name string) {
 	}
 }
 
-// manyTeamsWait reports whether more teams wait for a second score to begin than a board may leave behind.
+// manyTeamsWait reports whether a base has a tolerance, and more teams wait for a second score to begin than a board may leave behind.
+// One team is never enough, since it can make itself wait.
 func (s *step) manyTeamsWait(name string) bool {
 	turns := state.Turns.Edit(s.View, name)
-	return 100*len(turns.Queue) > mostBehindPercent*len(turns.Teams)
+	return s.baseOf(name).GetTolerance() > 0 && len(turns.Queue) > max(mostBehindPercent*len(turns.Teams)/100, 1)
 }
 
 // mayWiden reports whether an epoch may begin that scores could do without. The board must have caught up, so that a hospital

@@ -128,7 +128,7 @@ func (s *step) callRoll(name string) {
 		}
 	}
 	s.stirredPanels[name] = true
-	if hasReturn || !slices.Equal(gone, panel.Gone) || (len(gone) > 0 && s.baseOf(name).GetTolerance() > 0 && s.manyTeamsWait(name)) {
+	if hasReturn || !slices.Equal(gone, panel.Gone) || (len(gone) > 0 && s.manyTeamsWait(name)) {
 		panel.Gone = gone
 		s.reviewBase(name)
 	}
@@ -137,16 +137,16 @@ func (s *step) callRoll(name string) {
 // callInDebts returns the seats that have kept a proved model's second score waiting for the patience, while most others have reported.
 // A team can build a model that is not proved so that it fails at one hospital. That makes no debt, and is given up instead.
 func (s *step) callInDebts(name string) (debtors []uint32) {
-	spec, base := s.SpecOf(name), s.baseOfDebts(name)
+	spec := s.SpecOf(name)
 	patienceMs, stallMs := form.PatienceMs(spec), int64(spec.StallMs)
 	latestMs := max(patienceMs, stallMs) + min(max(patienceMs, stallMs), lapseStalls*stallMs)
 	for _, t := range s.openSeconds(name) {
 		progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
-		ageMs, dueMs := s.At().TimeMs-max(t.Saved.TimeMs+progress.ExcusedMs, base.Began.TimeMs), max(patienceMs-patienceMs/rescoringShare, stallMs)
+		lacking := remaining(state.Panels.Must(s.View, name), s.lackingInBase(t, progress))
+		ageMs, dueMs := s.At().TimeMs-max(t.Saved.TimeMs+progress.ExcusedMs, s.inBaseSinceMs(t, lacking)), max(patienceMs-patienceMs/rescoringShare, stallMs)
 		if t.Proof == nil {
 			dueMs = max(patienceMs, lapseStalls*stallMs)
 		}
-		lacking := remaining(state.Panels.Must(s.View, name), s.lackingInBase(t, progress))
 		switch {
 		case len(lacking) == 0:
 		case ageMs < dueMs:
@@ -168,13 +168,13 @@ func (s *step) callInDebts(name string) (debtors []uint32) {
 	return debtors
 }
 
-// baseOfDebts returns the base from whose beginning debts run. An epoch that has a tolerance and only drops hospitals forgives none,
-// since a debtor can bring one on.
-func (v *View) baseOfDebts(name string) *wire.Base {
-	for base := v.baseOf(name); ; {
-		before := state.EpochBases.Get(v, state.PairID(name, state.NumberID(base.GetEpoch()-1)))
-		if before == nil || base.Tolerance == 0 || slices.ContainsFunc(base.Seats, func(seat uint32) bool { return !has(before.Seats, seat) }) {
-			return base
+// inBaseSinceMs returns when the epoch began from which some seats' debt on a tally runs. One with a tolerance forgives
+// none of a seat that the last base had too, since a debtor can bring such an epoch on, by making teams wait.
+func (v *View) inBaseSinceMs(t *wire.Tally, seats []uint32) int64 {
+	for base := v.baseOf(t.Panel); ; {
+		before := state.EpochBases.Get(v, state.PairID(t.Panel, state.NumberID(base.Epoch-1)))
+		if before == nil || base.Tolerance == 0 || base.Began.TimeMs <= t.Saved.TimeMs || slices.ContainsFunc(seats, func(seat uint32) bool { return !has(before.Seats, seat) }) {
+			return base.Began.TimeMs
 		}
 		base = before
 	}

@@ -97,23 +97,30 @@ func TestABaseDropsTheGoneWhenTeamsWait(t *testing.T) {
 }
 
 // A large hospital withholds a rival's model. Just before that debt is due it goes down, so that teams wait and the base drops another that is gone.
+// Latecomers, who add no more than that one costs, then get their epoch too.
 func TestDroppingTheGoneForgivesNoDebt(t *testing.T) {
-	w := &world{plan: plan{hospitals: 60, teams: 20, quota: 600}, closes: 5 * hour, end: day, joins: never, patience: hour, drainer: -1, victim: 3,
-		size: slices.Repeat([]uint64{1000}, 60), outages: make([][]span, 60), rng: rand.New(rand.NewPCG(1, 1))}
-	w.size[30], w.mute = 6000, liar{30, span{80 * minute, 4 * hour}}
-	w.takeDown(0, 5*second, never)
-	w.takeDown(30, 125*minute, 4*minute)
-	w.drawSites()
-	for i := range 20 {
-		w.submit(submission{at: int64(i) * minute, team: i, quality: 0.8, failsAt: -1})
-	}
-	w.submit(submission{at: 80 * minute, team: w.victim, quality: 0.9, failsAt: -1})
-	for i := range 160 {
-		w.submit(submission{at: 125*minute + int64(i)*second, team: 4 + i%16, quality: 0.7, failsAt: -1})
-	}
-	g := newGame(t, w)
-	g.play()
-	if waited := g.judge.figures().victimRanked; len(waited) != 1 || waited.at(1) > w.patience+5*minute {
-		t.Errorf("the rival's model was ranked after %v", waited)
+	for _, latecomers := range []int{0, 5} {
+		w := &world{plan: plan{hospitals: 60, teams: 20, quota: 600}, closes: 5 * hour, end: day, joins: 70 * minute, patience: hour, drainer: -1, victim: 3,
+			size: slices.Repeat([]uint64{1000}, 60+latecomers), outages: make([][]span, 60+latecomers), rng: rand.New(rand.NewPCG(1, 1))}
+		w.size[30], w.mute = 6000, liar{30, span{80 * minute, 4 * hour}}
+		w.takeDown(0, 5*second, never)
+		w.takeDown(30, 125*minute, 4*minute)
+		w.drawSites()
+		for i := range 20 {
+			w.submit(submission{at: int64(i) * minute, team: i, quality: 0.8, failsAt: -1})
+		}
+		w.submit(submission{at: 80 * minute, team: w.victim, quality: 0.9, failsAt: -1})
+		for i := range 160 {
+			w.submit(submission{at: 125*minute + int64(i)*second, team: 4 + i%16, quality: 0.7, failsAt: -1})
+		}
+		g := newGame(t, w)
+		g.playUntil(136 * minute)
+		if seats := lt.Must(g.view.EpochsOf(challenge)).Current.Seats; len(seats) != 55+latecomers {
+			t.Errorf("with %d latecomers, the base is %v before the debt is due", latecomers, seats)
+		}
+		g.play()
+		if waited := g.judge.figures().victimRanked; len(waited) != 1 || waited.at(1) > w.patience+5*minute {
+			t.Errorf("with %d latecomers, the rival's model was ranked after %v", latecomers, waited)
+		}
 	}
 }

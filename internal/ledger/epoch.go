@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -186,12 +187,8 @@ func (s *step) nameBase(name string, seats []uint32, tolerance uint64) {
 // beginEpoch also drops the second scores that the new base makes needless. The others may be sealed over it.
 func (s *step) beginEpoch(name string, seats []uint32, tolerance uint64) {
 	s.nameBase(name, seats, tolerance)
-	for _, number := range slices.Clone(s.agenda.Collecting) {
-		t := state.Tallies.Must(s.View, state.NumberID(number))
-		if t.Panel != name {
-			continue
-		}
-		s.stirredTallies[number] = true
+	for _, t := range s.Numbered(lists.Filter(s.agenda.Collecting, s.isOn(name))) {
+		s.stirredTallies[t.Number] = true
 		if t.Rescores != 0 && s.rankedScore(s.firstOf(t), s.baseOf(name)) != nil {
 			s.setAside(t, wire.Grounds_GROUNDS_UNSPECIFIED)
 		}
@@ -222,9 +219,8 @@ func (s *step) reviewBoard(name string) {
 // hasScoresToCome leaves out a first score that hospitals' claims hold from its seal, with which a team could keep a result open.
 // If that is ever published, it opens the result again.
 func (s *step) hasScoresToCome(name string) bool {
-	return slices.ContainsFunc(slices.Concat(s.agenda.Decrypting, s.agenda.Collecting), func(number uint64) bool {
-		t := state.Tallies.Must(s.View, state.NumberID(number))
-		return t.Panel == name && (t.Rescores != 0 || t.Seal != nil || !isHeldByClaims(state.Progresses.Edit(s.View, state.NumberID(number))))
+	return slices.ContainsFunc(s.Numbered(slices.Concat(s.agenda.Decrypting, s.agenda.Collecting)), func(t *wire.Tally) bool {
+		return t.Panel == name && (t.Rescores != 0 || t.Seal != nil || !isHeldByClaims(state.Progresses.Edit(s.View, state.NumberID(t.Number))))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -97,14 +98,11 @@ func (l Layout) Width(stated uint32) privacy.Width {
 }
 
 // Units returns by how much each noised count is multiplied before its noise is added, or nil if none is.
-func (l Layout) Units(width privacy.Width) (units []uint64) {
+func (l Layout) Units(width privacy.Width) []uint64 {
 	if !l.Study {
 		return nil
 	}
-	for _, own := range l.NoiseWidths(width) {
-		units = append(units, own.Unit())
-	}
-	return units
+	return lists.Map(l.NoiseWidths(width), privacy.Width.Unit)
 }
 
 // AddNoise extends a report's statement to its noise, in a tally that has this width.

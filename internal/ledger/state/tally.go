@@ -139,9 +139,6 @@ func WasDropped(t *wire.Tally) error {
 }
 
 // Numbered returns the tallies that a record names, or nil for none. Like [Table.Must], it needs a [Catch].
-func (v *View) Numbered(numbers []uint64) (tallies []*wire.Tally) {
-	for _, number := range numbers {
-		tallies = append(tallies, Tallies.Must(v, NumberID(number)))
-	}
-	return tallies
+func (v *View) Numbered(numbers []uint64) []*wire.Tally {
+	return lists.Map(numbers, func(number uint64) *wire.Tally { return Tallies.Must(v, NumberID(number)) })
 }

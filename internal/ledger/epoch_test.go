@@ -355,6 +355,44 @@ func TestAWidePanelRanksWithinATenthAndHasItsResultOnIdenticalPatients(t *testin
 	wantCleanAudit(t, s.Consortium)
 }
 
+// Of 60 hospitals, h0 is gone, and with its cell costs less than the tolerance. Teams then submit while h30 is away for a moment.
+func TestAWideBaseDropsTheGoneOnlyIfSeveralTeamsWaitAndTheFundAllows(t *testing.T) {
+	for name, test := range map[string]struct {
+		waiting     int
+		fund        uint32
+		hasGone, is bool
+	}{
+		"two teams wait":       {waiting: 2, fund: 6, hasGone: true, is: true},
+		"one does":             {waiting: 1, fund: 6, hasGone: true},
+		"the fund is short":    {waiting: 2, fund: 1, hasGone: true},
+		"h0 is only just away": {waiting: 2, fund: 6},
+	} {
+		s, teams := newFundedStage(60, 4, 20, test.fund)
+		var bests []uint64
+		for _, team := range teams {
+			bests = append(bests, s.proveAmong(team, firstSeats(60, 0)))
+		}
+		for test.hasGone && !s.hasGone() {
+			s.Rest(10_000)
+		}
+		cells := s.Tally(bests[0]).Seal.Cohort
+		for range 5 {
+			for _, team := range teams[:test.waiting] {
+				s.proveAmong(team, firstSeats(60, 0, 30))
+			}
+		}
+		s.Rest(time.Minute.Milliseconds())
+		base := s.epochs().Ranked
+		if dropped := base.Epoch > 1; dropped != test.is || (dropped && !slices.Equal(base.Seats, cells)) || len(s.patches()) > 0 {
+			t.Errorf("%s: %v wait, the board is on %v, and the patches are %v", name, s.queuedTeams(), base, s.patches())
+		}
+		if left := slices.DeleteFunc(bests, s.isRanked); len(left) > 0 {
+			t.Errorf("%s: %v have lost their ranks", name, left)
+		}
+		wantCleanAudit(t, s.Consortium)
+	}
+}
+
 func TestLatecomersJoinAWideBaseAtOnceWhileNoTeamHasAScore(t *testing.T) {
 	s := newStage(60, nil)
 	for _, seat := range seatsUpTo(60, 65) {

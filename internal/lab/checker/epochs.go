@@ -81,12 +81,13 @@ func (f Fault) lasts(length time.Duration, from, to time.Time) bool {
 	return f.From.Before(f.To) && f.overlaps(from, to)
 }
 
-// checkBases lets an epoch begin only once some hospital has been away for the patience. Its base may lack those that had
+// checkBases lets an epoch begin only once some hospital has been away for the patience. One that only narrows a base with a tolerance,
+// which teams can bring on, must drop such a hospital. A base may lack those that had
 // been away for a sixth of that, and the others of their cells, which [inquiry.checkCohorts] holds to the rule against subtraction.
 func (q *inquiry) checkBases(p *Panel) {
 	spells := q.spells(p)
 	p.keptOut = map[uint32][]string{}
-	for _, base := range p.Bases {
+	for i, base := range p.Bases {
 		began, seats := timeOf(base.Began), group(base.Seats)
 		if tolerance := p.records(seats) / 10; base.Tolerance > tolerance || (base.Tolerance > 0 && len(p.Seats) <= 50) {
 			q.broken(RankedTogether, "epoch %d of %s ranks scores that differ from its %d hospitals by %d records", base.Epoch, p.Name, len(seats), base.Tolerance)
@@ -98,8 +99,17 @@ func (q *inquiry) checkBases(p *Panel) {
 				slices.ContainsFunc(spells, func(f Fault) bool { return f.Node == name && f.lasts(p.patience()/6, began, began.Add(clockSlack)) }))
 		})
 		p.keptOut[base.Epoch] = p.names(out)
-		if began.After(q.Start) && q.Schedule.complete() && !slices.ContainsFunc(spells, func(f Fault) bool { return f.lasts(p.patience(), q.Start, began.Add(clockSlack)) }) {
+		if !began.After(q.Start) || !q.Schedule.complete() {
+			continue
+		}
+		hasGone := func(name string) bool {
+			return slices.ContainsFunc(spells, func(f Fault) bool { return f.Node == name && f.lasts(p.patience(), q.Start, began.Add(clockSlack)) })
+		}
+		kept, dropped := group(p.Bases[max(i-1, 0)].Seats).divide(seats.has)
+		if !slices.ContainsFunc(p.names(p.everyone()), hasGone) {
 			q.broken(HealthyKeepPlace, "epoch %d of %s began at %s, and no hospital had been away for the patience", base.Epoch, p.Name, q.when(began))
+		} else if len(kept) == len(seats) && len(dropped) > 0 && p.Bases[i-1].Tolerance > 0 && !slices.ContainsFunc(p.names(dropped), hasGone) {
+			q.broken(HealthyKeepPlace, "epoch %d of %s only drops %v, of which none had been away for the patience", base.Epoch, p.Name, p.names(dropped))
 		}
 	}
 	for _, t := range q.Ledger.scores() {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -88,6 +89,29 @@ func TestEpochs(t *testing.T) {
 		c.play(s)
 		if broken, findings := s.finds(); !slices.Equal(broken, c.want) {
 			t.Errorf("%s: promises %v should be broken, and the findings are %v", name, c.want, findings)
+		}
+	}
+}
+
+// Among 60 hospitals, h0 is gone and has been dropped. h10 is then away, and a second epoch drops that too.
+func TestAnEpochThatOnlyNarrowsAWideBaseDropsOneThatIsGone(t *testing.T) {
+	for from, want := range map[uint64][]Promise{60: nil, 110: {HealthyKeepPlace}} {
+		s := newScene()
+		s.panel.Spec.PatienceMs = 60_000
+		for seat := len(everyone); seat < 60; seat++ {
+			s.panel.Seats = append(s.panel.Seats, &wire.Seat{Hospital: fmt.Sprint("h", seat), Records: 100})
+		}
+		all := s.panel.everyone()
+		s.panel.Bases[0].Seats = all
+		s.fault("h0", workload.Kill, 10, sceneLength)
+		s.fault("h10", workload.Kill, from, sceneLength)
+		s.epoch(70, all[5:])
+		s.epoch(130, slices.Concat(all[5:10], all[15:]))
+		for _, base := range s.panel.Bases {
+			base.Tolerance = s.panel.records(base.Seats) / 10
+		}
+		if broken, findings := s.finds(); !slices.Equal(broken, want) {
+			t.Errorf("with h10 away from %d s, promises %v should be broken, and the findings are %v", from, want, findings)
 		}
 	}
 }

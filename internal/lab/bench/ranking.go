@@ -112,16 +112,15 @@ func rankedApart(b *board.Board) (apart int) {
 	return apart
 }
 
-// rankWaits returns, for each model that was its team's best so far, how long it was until that or a better one was ranked on the base.
-func (h *history) rankWaits() (w waits) {
+// newBests returns each model that was its team's best so far, and those that never got a score.
+func (h *history) newBests() (bests, unscored []*attempt) {
 	latest := map[[2]string]int64{} // by challenge and team
-	var bests []*attempt
 	for _, a := range h.attempts { // in the order in which they were due
 		if a.Expect != workload.Scored {
 			continue
 		}
 		if a.score == nil || h.boards[a.challenge] == nil {
-			w.add(a.Due, 0)
+			unscored = append(unscored, a)
 			continue
 		}
 		widest := slices.MaxFunc(h.shownOf(a), func(a, b *score.Score) int { return cmp.Compare(a.Records, b.Records) })
@@ -129,6 +128,15 @@ func (h *history) rankWaits() (w waits) {
 		if before, known := latest[who]; !known || merit > before {
 			latest[who], bests = merit, append(bests, a)
 		}
+	}
+	return bests, unscored
+}
+
+// rankWaits returns, for each model that was its team's best so far, how long it was until that or a better one was ranked on the base.
+func (h *history) rankWaits() (w waits) {
+	bests, unscored := h.newBests()
+	for _, a := range unscored {
+		w.add(a.Due, 0)
 	}
 	soonest := map[[2]string]time.Duration{}
 	for _, a := range slices.Backward(bests) {
@@ -141,14 +149,52 @@ func (h *history) rankWaits() (w waits) {
 	return w
 }
 
+// teamsRanked returns the share of the teams, on each board, whose best is ranked on its base at the end of the load.
+// That is when the last first score is published, so no second score that comes later counts. Nor does a team with a model that was never scored.
+func (h *history) teamsRanked() Figure {
+	var end time.Duration
+	for _, a := range h.attempts {
+		if a.score != nil {
+			end = max(end, h.publishedAt(a, a.score))
+		}
+	}
+	bests, unscored := h.newBests()
+	isRanked := map[[2]string]bool{} // by challenge and team
+	for _, a := range bests {
+		var base board.Base
+		for _, named := range h.bases[a.challenge] {
+			if named.from <= end {
+				base = named.Base
+			}
+		}
+		isRanked[[2]string{a.challenge, a.team}] = slices.ContainsFunc(h.shownOf(a), func(s *score.Score) bool { return h.publishedAt(a, s) <= end && base.Ranks(s) })
+	}
+	for _, a := range unscored {
+		isRanked[[2]string{a.challenge, a.team}] = false
+	}
+	ranked := 0
+	for _, is := range isRanked {
+		if is {
+			ranked++
+		}
+	}
+	return ratio(ranked, len(isRanked))
+}
+
+// publishedAt returns when one of a submission's scores was published.
+func (h *history) publishedAt(a *attempt, s *score.Score) time.Duration {
+	published := max(a.published, s.Published.Sub(h.record.Start))
+	if l := h.record.Ledger; l != nil && s.Tally <= uint64(len(l.Tallies)) { // a score has the time of its seal
+		published = max(published, time.UnixMilli(l.Tallies[s.Tally-1].Result.GetAt().GetTimeMs()).Sub(h.record.Start))
+	}
+	return published
+}
+
 // rankedAt returns when a submission first had a published score on its board's base, or 0.
 func (h *history) rankedAt(a *attempt) (at time.Duration) {
 	bases := h.bases[a.challenge]
 	for _, s := range h.shownOf(a) {
-		published := max(a.published, s.Published.Sub(h.record.Start))
-		if l := h.record.Ledger; l != nil && s.Tally <= uint64(len(l.Tallies)) { // a score has the time of its seal
-			published = max(published, time.UnixMilli(l.Tallies[s.Tally-1].Result.GetAt().GetTimeMs()).Sub(h.record.Start))
-		}
+		published := h.publishedAt(a, s)
 		for i, base := range bases {
 			if from := max(base.from, published); base.Ranks(s) && (i == len(bases)-1 || from < bases[i+1].from) {
 				at = min(cmp.Or(at, from), from)

@@ -72,6 +72,49 @@ func TestANewBestWaitsUntilItOrABetterModelIsOnTheBase(t *testing.T) {
 	}
 }
 
+// The load ends with another team's score, at 30 s. The other two models are one team's, and only the second can be its best.
+func TestATeamIsInTheOneRankingIfItsBestIsAtTheEndOfTheLoad(t *testing.T) {
+	for name, c := range map[string]struct {
+		accuracy       float64 // of the second model, whose first score is over five hospitals
+		again, narrows time.Duration
+		isLost         bool
+		want           Figure
+	}{
+		"only a worse model is apart": {accuracy: 0.6, want: 1},
+		"its best is":                 {accuracy: 0.8, want: 0.5},
+		"until a second score":        {accuracy: 0.8, again: 20 * time.Second, want: 1},
+		"which comes too late":        {accuracy: 0.8, again: 40 * time.Second, want: 0.5},
+		"the base has moved on":       {accuracy: 0.6, narrows: 20 * time.Second, want: 0},
+		"or moves only later":         {accuracy: 0.6, narrows: 40 * time.Second, want: 1},
+		"a model was never scored":    {accuracy: 0.6, isLost: true, want: 0.5},
+	} {
+		s := newScene(t)
+		s.boards, s.bases = map[string]*board.Board{"": {RankBy: "accuracy"}}, map[string][]namedBase{}
+		s.name(10, 0)
+		if c.narrows > 0 {
+			s.name(5, c.narrows)
+		}
+		for i, accuracy := range []float64{0.7, c.accuracy, 0.7} {
+			hospitals := 10 - 5*(i%2)
+			s.attempts[i].submission = hex.EncodeToString([]byte{byte(i)})
+			first := &score.Score{Submission: s.attempts[i].submission, Hospitals: s.hospitals[:hospitals], Records: uint64(hospitals), Published: s.record.Start}
+			first.Metrics.Accuracy = &accuracy
+			s.publish(i, first)
+		}
+		s.attempts[2].team, s.attempts[2].published = "other", 30*time.Second
+		if second := *s.attempts[1].score; c.again > 0 {
+			second.Submission, second.Hospitals, second.Records, second.Published = hex.EncodeToString(state.RescoreID([]byte{1})), s.hospitals, 10, s.record.Start.Add(c.again)
+			s.shown.add(&second)
+		}
+		if c.isLost {
+			s.attempts[1].score = nil
+		}
+		if got := s.teamsRanked(); got != c.want {
+			t.Errorf("%s: the share is %v, and not %v", name, got, c.want)
+		}
+	}
+}
+
 func TestOnlyAHospitalThatWasDownAndIsLeftOutIsNotReachable(t *testing.T) {
 	s := newScene(t)
 	a, at := s.attempts[0], func(seconds time.Duration) time.Time { return s.record.Start.Add(seconds * time.Second) }

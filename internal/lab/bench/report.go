@@ -45,6 +45,7 @@ type Report struct {
 	// run, and RankedApart the submissions that have none on their board's base.
 	Rescored    int    `json:"rescored"`
 	RankedApart int    `json:"ranked_apart"`
+	TeamsRanked Figure `json:"teams_ranked_share"`
 	RankedP99   Figure `json:"ranked_p99_s"`
 	ProvedShare Figure `json:"proved_share"`
 
@@ -227,7 +228,7 @@ func (r *Report) measureCoverage(plan *workload.Plan, h *history) (reports int) 
 	}
 	r.Rescored = len(slices.DeleteFunc(shown, func(s *score.Score) bool { return !isPlanned[s.Rescores] }))
 	r.CoverageMean, r.CoverageOfReachable = ratio(covered, r.Scored*plan.Hospitals.Records), ratio(ofReachable, r.Scored)
-	r.RankedP99 = h.rankWaits().percentile(99)
+	r.TeamsRanked, r.RankedP99 = h.teamsRanked(), h.rankWaits().percentile(99)
 	return reports
 }
 

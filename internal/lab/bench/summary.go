@@ -22,6 +22,7 @@ func (r *Report) Summarise(to io.Writer) {
 	if r.Rescored+r.RankedApart > 0 {
 		line("scored again", "%d; %d are still ranked apart", r.Rescored, r.RankedApart)
 	}
+	line("one ranking", "%s of the teams had their best in it at the end of the load", (100*r.TeamsRanked).show(1, "%"))
 	line("proved", "%s of the scores, with proofs of inference that their teams checked", (100*r.ProvedShare).show(1, "%"))
 	line("wait", "p50 %s\tp99 %s\tmax %s", seconds(r.WaitP50), seconds(r.WaitP99), seconds(r.WaitMax))
 	for _, s := range r.Stages {

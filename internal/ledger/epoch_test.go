@@ -376,7 +376,7 @@ func TestAWideBaseDropsTheGoneOnlyIfSeveralTeamsWaitAndTheFundAllows(t *testing.
 			s.Rest(10_000)
 		}
 		cells := s.Tally(bests[0]).Seal.Cohort
-		for range 5 {
+		for range 10 {
 			for _, team := range teams[:test.waiting] {
 				s.proveAmong(team, firstSeats(60, 0, 30))
 			}

@@ -115,7 +115,7 @@ func rankedApart(b *board.Board) (apart int) {
 // newBests returns each model that was its team's best so far, and those that never got a score.
 func (h *history) newBests() (bests, unscored []*attempt) {
 	latest := map[[2]string]int64{} // by challenge and team
-	for _, a := range h.attempts { // in the order in which they were due
+	for _, a := range h.attempts {  // in the order in which they were due
 		if a.Expect != workload.Scored {
 			continue
 		}

@@ -157,9 +157,7 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 		// Before err is handed on, since looking into it can write to it.
 		rest := max(backoff(failures), link.RetryAfter(err))
 		failed := make(chan struct{})
-		select {
-		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began), failed: failed}:
-		case <-ctx.Done():
+		if !wait.Send(ctx, replies, reply[R]{from: m, answer: answer, err: err, took: time.Since(began), failed: failed}) {
 			return
 		}
 		if err == nil {

@@ -90,9 +90,7 @@ func outlineGetter(request *wire.ReceiptRequest) func(context.Context, *member) 
 	turn := make(chan struct{}, 1)
 	return func(ctx context.Context, m *member) (_ *wire.Blob, err error) {
 		if _, isAgain := tried.LoadOrStore(m, nil); isAgain {
-			select {
-			case turn <- struct{}{}:
-			case <-ctx.Done():
+			if !wait.Send(ctx, turn, struct{}{}) {
 				return nil, context.Cause(ctx)
 			}
 			leave := time.AfterFunc(longestDelay/2, func() { <-turn })
@@ -117,9 +115,7 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports repor
 		return err
 	}
 	if o.isWide { // its check takes several times its size
-		select {
-		case c.wideCheck <- struct{}{}:
-		case <-ctx.Done():
+		if !wait.Send(ctx, c.wideCheck, struct{}{}) {
 			return context.Cause(ctx)
 		}
 		defer func() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -64,9 +65,6 @@ type Way struct {
 }
 
 // Ways returns one for each present member, by rising id. A member's Link is the same for as long as it is in office.
-func (c *Client) Ways() (ways []Way) {
-	for _, m := range c.present().members {
-		ways = append(ways, Way{m.card, m.charged})
-	}
-	return ways
+func (c *Client) Ways() []Way {
+	return lists.Map(c.present().members, func(m *member) Way { return Way{m.card, m.charged} })
 }

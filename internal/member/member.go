@@ -33,6 +33,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/api"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/clock"
@@ -211,10 +212,8 @@ func (m *member) nextProposers() []uint32 {
 
 // gossip opens the streams to the peers once there is anything to tell them all. On most starts that is when consensus runs.
 func (m *member) gossip(ctx context.Context) {
-	select {
-	case <-m.mesh.Needed():
+	if wait.On(ctx, m.mesh.Needed()) {
 		m.mesh.Run(ctx)
-	case <-ctx.Done():
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/lab/bench"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
@@ -212,11 +213,7 @@ func parseHosts(list []string) (hosts []player.Host, err error) {
 
 // numbered shows indexes as the numbers in nodes' names.
 func numbered(indexes []int) string {
-	var numbers []string
-	for _, i := range indexes {
-		numbers = append(numbers, strconv.Itoa(i+1))
-	}
-	return strings.Join(numbers, " ")
+	return strings.Join(lists.Map(indexes, func(i int) string { return strconv.Itoa(i + 1) }), " ")
 }
 
 func (a *app) benchPlay() *cobra.Command {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -130,10 +131,7 @@ func (r *Record) subtraction(sealed []*wire.Tally) Check {
 		case err != nil:
 			c.find("%s: %v", records, err)
 		case leak != nil:
-			var names []string
-			for _, i := range leak.Hospitals {
-				names = append(names, hospitals[records][i])
-			}
+			names := lists.Pick(hospitals[records], leak.Hospitals)
 			c.find("on %s, a combination of %d sums covers only %v", records, len(leak.Weights), names)
 		}
 	}

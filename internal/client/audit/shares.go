@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/dominance"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -51,10 +52,7 @@ func (r *Record) measures(sealed []*wire.Tally) map[string]*measure {
 			}
 		}
 		count := func(of string, sizeOf func(*wire.Seat) (least, most uint64)) {
-			if all[of] == nil {
-				all[of] = new(measure)
-			}
-			all[of].add(seats, isOld, sizeOf)
+			lists.Entry(&all, of).add(seats, isOld, sizeOf)
 		}
 		count("the records of "+r.recordsOf(t.Panel), func(seat *wire.Seat) (_, _ uint64) { return seat.Records, seat.Records })
 		layout := counts.Layout{LeastInSubgroup: uint64(r.challenges[r.panels[t.Panel].GetChallenge()].GetSpec().GetMinSubgroupRecords())}

@@ -3,6 +3,7 @@ package coin
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // A batch adds up equations, each under a random weight of its own that is drawn
@@ -52,11 +53,8 @@ func (b *batch) addShares(t *Toss, shares []*Share, onD []group.Scalar) {
 
 // publicShare returns the running factor of a member's public share.
 func (b *batch) publicShare(h holder, x *group.Point) *group.Scalar {
-	if b.onPublicShares == nil {
-		b.onPublicShares = make(map[holder]*term)
-	}
 	if b.onPublicShares[h] == nil {
-		b.onPublicShares[h] = &term{point: x}
+		lists.Put(&b.onPublicShares, h, &term{point: x})
 	}
 	return &b.onPublicShares[h].factor
 }

@@ -136,12 +136,9 @@ func (t *Toss) remember(proof []byte) {
 	most := 1 + len(t.key.Members())
 	t.good.mu.Lock()
 	defer t.good.mu.Unlock()
-	if t.good.all == nil {
-		t.good.all = map[string]bool{}
-	}
 	for _, piece := range Pieces(proof) {
 		if !t.good.all[string(piece)] && len(t.good.all) < most {
-			t.good.all[string(piece)] = true
+			lists.Put(&t.good.all, string(piece), true)
 		}
 	}
 }

@@ -20,6 +20,8 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Point is an element of ristretto255. The zero value is the identity.
@@ -162,11 +164,7 @@ func (v *Point) MultiScalarMult(scalars []Scalar, points []Point) *Point {
 }
 
 func toLibrary(points []*Point) []*edwards25519.Point {
-	out := make([]*edwards25519.Point, len(points))
-	for i, p := range points {
-		out[i] = p.get().library()
-	}
-	return out
+	return lists.Map(points, func(p *Point) *edwards25519.Point { return p.get().library() })
 }
 
 func pointers[T any](values []T) []*T {

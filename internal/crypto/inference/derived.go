@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Commitments add up. So those to several models' outcomes on one test set give a further enrolment, whose features are the
@@ -23,12 +24,9 @@ func (p *Pagination) OverOutcomes(models, outcomes, tables int) Schema {
 }
 
 // PlaceValues returns the factor that each feature has in its pack.
-func (p *Pagination) PlaceValues() (values []group.Scalar) {
+func (p *Pagination) PlaceValues() []group.Scalar {
 	powers := scalars.Powers(new(scalars.FromInt(2)), packBits)
-	for _, at := range p.Positions {
-		values = append(values, powers[at.Bit])
-	}
-	return values
+	return lists.Map(p.Positions, func(at position) group.Scalar { return powers[at.Bit] })
 }
 
 // Derive returns the enrolment with a schema from [Pagination.OverOutcomes], given a proof for each model. It reads only the

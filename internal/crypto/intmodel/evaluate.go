@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // A column holds one value for each record of a block, so that a vector instruction works on
@@ -128,10 +129,7 @@ func planLayer(l *Layer) layerPlan {
 	for j, u := range l.Units {
 		weights, known := converted[memoryOf(u.Weights)]
 		if !known {
-			weights = make([]float64, len(u.Weights))
-			for i, w := range u.Weights {
-				weights[i] = float64(w)
-			}
+			weights = lists.Convert[float64](u.Weights)
 			converted[memoryOf(u.Weights)] = weights
 		}
 		s := sum{u.Inputs, weights, float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue, l.startsThree(j)}

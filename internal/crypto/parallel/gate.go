@@ -3,6 +3,8 @@ package parallel
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // A Gate pauses the pools that work for a context, so that a long proof can lend its cores to short work.
@@ -35,10 +37,7 @@ func (g *Gate) pass(ctx context.Context) bool {
 		return ctx.Err() == nil
 	}
 	if resumed := g.resumed.Load(); resumed != nil {
-		select {
-		case <-*resumed:
-		case <-ctx.Done():
-		}
+		wait.On(ctx, *resumed)
 	}
 	return ctx.Err() == nil
 }

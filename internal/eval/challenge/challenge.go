@@ -7,6 +7,7 @@ package challenge
 import (
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -16,10 +17,7 @@ import (
 func Schema(spec *wire.ChallengeSpec) records.Schema {
 	schema := records.Schema{Features: spec.Features, Targets: spec.Targets, Shape: bundle.Ints(spec.Shape), Inputs: bundle.InputsOf(spec)}
 	for _, c := range spec.Columns {
-		if schema.Columns == nil {
-			schema.Columns = map[string]records.Column{}
-		}
-		schema.Columns[c.Name] = records.Column{Missing: c.Missing, Categories: c.Categories}
+		lists.Put(&schema.Columns, c.Name, records.Column{Missing: c.Missing, Categories: c.Categories})
 	}
 	for _, g := range spec.Groupings {
 		schema.Groupings = append(schema.Groupings, records.Grouping{Column: g.Column, Values: g.Values, Cuts: g.Cuts})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -12,10 +13,7 @@ import (
 // Takes says what a challenge's models are given, to someone who is about to export one.
 func Takes(spec *wire.ChallengeSpec) string {
 	if len(spec.Inputs) > 0 {
-		var names []string
-		for _, e := range Given(spec) {
-			names = append(names, e.Name)
-		}
+		names := lists.Map(Given(spec), func(e Entry) string { return e.Name })
 		return "One patient at a time, as inputs with these names: " + strings.Join(names, ", ") + "."
 	}
 	sides, values := fmt.Sprint(len(spec.Features)), "Its columns are the features, in order"

@@ -3,6 +3,8 @@ package metrics
 import (
 	"cmp"
 	"math"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // MostNoise is the greatest standard deviation that noise may give a figure which is shown.
@@ -101,10 +103,8 @@ func nearLimit(deviation, tolerated float64) float64 {
 }
 
 func (all *Metrics) leaveOut(m *Metric, reason string) {
-	if all.LeftOut == nil {
-		all.LeftOut = map[string]string{}
-	}
-	all.LeftOut[m.Name], *m.field(all) = reason, nil
+	lists.Put(&all.LeftOut, m.Name, reason)
+	*m.field(all) = nil
 	delete(all.Intervals, m.Name)
 	delete(all.Enclosures, m.Name)
 	if m.Name == "calibration_error" {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -133,10 +134,7 @@ func computeEach(metrics []Metric, from map[source]samples) (m Metrics, doubts m
 			continue
 		}
 		if isNoisy {
-			if doubts == nil {
-				doubts = map[string]doubt{}
-			}
-			doubts[metric.Name] = metric.doubtOf(s.seen, value, slope)
+			lists.Put(&doubts, metric.Name, metric.doubtOf(s.seen, value, slope))
 		}
 		hasRange := slope != nil && !s.seen.method.IsLinear && (isNoisy || metric.bendsInSample(s.seen, value, slope))
 		if hasRange && isNoisy {
@@ -168,12 +166,9 @@ func (m *Metrics) addEnclosure(metric *Metric, t *table) {
 	if !ok {
 		return
 	}
-	if m.Enclosures == nil {
-		m.Enclosures = map[string]Interval{}
-	}
 	value := **metric.field(m)
 	ends = Interval{metric.finish(ends[0]), metric.finish(ends[1])}.holding(Interval{value, value})
-	m.Enclosures[metric.Name] = ends
+	lists.Put(&m.Enclosures, metric.Name, ends)
 	if t.errors != nil && metric.plain() != "r2" { // the figure itself is known no more closely, however many records there are
 		m.Intervals[metric.Name] = m.Intervals[metric.Name].holding(ends)
 	}

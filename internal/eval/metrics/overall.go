@@ -108,10 +108,7 @@ func (tables Tables) shares(m *Metric) (shares []share) {
 func (tables Tables) Means(of func(*Scored) map[string]float64) (means map[string]float64) {
 	for _, m := range All {
 		if mean := tables.mean(m.Name, func(t *Scored) *float64 { return lookUp(of(t), m.Name) }); mean != nil {
-			if means == nil {
-				means = map[string]float64{}
-			}
-			means[m.Name] = *mean
+			lists.Put(&means, m.Name, *mean)
 		}
 	}
 	return means

@@ -115,14 +115,7 @@ func (c Counts) withEnclosure(m Metric) Estimate {
 // meanOf returns the formula for the mean of a value that each record has by its cell.
 func meanOf(value func(t *table, label, bin int) float64) formula {
 	return func(t *table) (float64, slope) {
-		var mean float64
-		for label, row := range t.cells {
-			for bin, count := range row {
-				mean += float64(count * value(t, label, bin))
-			}
-		}
-		mean /= t.inAll()
-		return mean, func(label, bin int) float64 { return (value(t, label, bin) - mean) / t.total }
+		return t.mean(func(label, bin int) float64 { return value(t, label, bin) })
 	}
 }
 

@@ -3,6 +3,8 @@ package metrics
 import (
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Version 1 left out the figures that it guessed to be far off, and gave some others no rank.
@@ -89,10 +91,7 @@ func (all *Metrics) markUnranked(name, reason string) {
 	if reason == "" || all.Unranked[name] == wideBins {
 		return
 	}
-	if all.Unranked == nil {
-		all.Unranked = map[string]string{}
-	}
-	all.Unranked[name] = reason
+	lists.Put(&all.Unranked, name, reason)
 }
 
 // exactStanding is for exact counts. Only the error of a number can then be left out for a good model whatever its team does, as when a long tail

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // An Input is one of a model's.
@@ -48,10 +49,7 @@ func (t Task) offers() (offers []offer) {
 }
 
 func describe(offers ...offer) string {
-	var each []string
-	for _, in := range offers {
-		each = append(each, strings.TrimSpace(in.Name+" [1, "+in.Sides()[1:]))
-	}
+	each := lists.Map(offers, func(in offer) string { return strings.TrimSpace(in.Name + " [1, " + in.Sides()[1:]) })
 	return strings.Join(each, ", ")
 }
 

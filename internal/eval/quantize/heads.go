@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -133,10 +134,7 @@ func (t *tracer) headsAgainstRest(scores []element) (heads []head) {
 			forms[class] = t.minus(forms[class], others[class])
 		}
 	}
-	for _, f := range forms {
-		heads = append(heads, headOf(f, curveOfRisk(!probabilities)))
-	}
-	return heads
+	return lists.Map(forms, func(f form) head { return headOf(f, curveOfRisk(!probabilities)) })
 }
 
 // areProbabilities reports whether some forms add up to 1 for every record, and are never negative. It can tell that

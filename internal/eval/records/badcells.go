@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // shownRuns is how many runs of neighbouring rows are listed for one fault of one column. The rest are counted.
@@ -36,11 +38,9 @@ func (b *BadCells) Add(cell *RowError) {
 	kind := [2]string{cell.Column, cell.Err.Error()}
 	f := b.byKind[kind]
 	if f == nil {
-		if b.byKind == nil {
-			b.byKind = map[[2]string]*Fault{}
-		}
 		f = &Fault{Column: kind[0], Problem: kind[1], Line: cell.Line, err: cell.Err}
-		b.byKind[kind], b.Faults = f, append(b.Faults, f)
+		lists.Put(&b.byKind, kind, f)
+		b.Faults = append(b.Faults, f)
 	}
 	switch last := len(f.Rows) - 1; {
 	case last >= 0 && cell.Row <= f.Rows[last][1]+1:
@@ -72,11 +72,8 @@ func (b *BadCells) Error() string {
 }
 
 // Unwrap returns the first cell of each fault, as a [*RowError].
-func (b *BadCells) Unwrap() (firsts []error) {
-	for _, f := range b.Faults {
-		firsts = append(firsts, f.first())
-	}
-	return firsts
+func (b *BadCells) Unwrap() []error {
+	return lists.Map(b.Faults, func(f *Fault) error { return f.first() })
 }
 
 func (f *Fault) first() *RowError {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -170,10 +171,7 @@ func auroc(scores [2][]float64) float64 {
 	counts := map[float64]*[2]int{}
 	for set, all := range scores {
 		for _, score := range all {
-			if counts[score] == nil {
-				counts[score] = new([2]int)
-			}
-			counts[score][set]++
+			lists.Entry(&counts, score)[set]++
 		}
 	}
 	below, twiceAbove := 0, 0

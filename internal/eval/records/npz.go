@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // imagesArray is the array of an .npz file that holds every record's features. The label,
@@ -26,10 +28,7 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 		}
 		left -= entry.CompressedSize64
 	}
-	var header []string
-	for _, file := range archive.File {
-		header = append(header, strings.TrimSuffix(file.Name, ".npy"))
-	}
+	header := lists.Map(archive.File, func(file *zip.File) string { return strings.TrimSuffix(file.Name, ".npy") })
 	header = respell(header, append(b.set.Schema.names(), imagesArray))
 	place := slices.Index(header, imagesArray)
 	if place < 0 || slices.Contains(header[place+1:], imagesArray) {

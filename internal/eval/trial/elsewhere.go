@@ -29,10 +29,7 @@ func (o *outcome) noteMasks(patient int, masks [][]byte) error {
 	digests := lists.Map(masks, sha256.Sum256)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.masks == nil {
-		o.masks = map[int][][sha256.Size]byte{}
-	}
-	o.masks[patient] = digests
+	lists.Put(&o.masks, patient, digests)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -131,10 +132,7 @@ func (p *Predictions) add(name string, value func(record int) float32) {
 func (p *Predictions) Lines() [][]string {
 	lines := [][]string{p.Columns}
 	for _, row := range p.Rows {
-		var line []string
-		for _, value := range row {
-			line = append(line, strconv.FormatFloat(float64(value), 'g', -1, 32))
-		}
+		line := lists.Map(row, func(value float32) string { return strconv.FormatFloat(float64(value), 'g', -1, 32) })
 		lines = append(lines, line)
 	}
 	return lines

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -28,10 +29,7 @@ type claim struct {
 func (c *claims) add(t claim) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.teams == nil {
-		c.teams = map[string]bool{}
-	}
-	c.teams[t.Team] = true
+	lists.Put(&c.teams, t.Team, true)
 	known, _ := c.tallies.Get()
 	c.tallies.Set(append(slices.Clip(known), t))
 }

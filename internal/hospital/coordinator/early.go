@@ -38,12 +38,10 @@ type earlyStart struct {
 
 func (e *earlyStart) AwaitSaved(ctx context.Context) (worker.Coordinator, form.Form, error) {
 	defer steps.Time("await_saved")()
-	select {
-	case <-e.saved:
-		return e.owed, e.owed.form, nil
-	case <-ctx.Done():
+	if !wait.On(ctx, e.saved) {
 		return nil, form.Form{}, ctx.Err()
 	}
+	return e.owed, e.owed.form, nil
 }
 
 // Claim has no tally to name. The trouble comes again once there is one.

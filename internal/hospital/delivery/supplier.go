@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -75,10 +76,7 @@ func (s *Supplier) supplied(asked, sender *site.Member) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.passedOver == nil {
-		s.passedOver = map[*site.Member]time.Time{}
-	}
-	s.passedOver[asked] = time.Now()
+	lists.Put(&s.passedOver, asked, time.Now())
 }
 
 // FetchModel returns a tally's model, from whichever member gives it first.
@@ -122,10 +120,7 @@ func getModel(ctx context.Context, m *site.Member, t *wire.Tally) (*wire.Blob, e
 
 // pullModel is FetchModel for one that is worth resuming.
 func (s *Supplier) pullModel(ctx context.Context, t *wire.Tally, submission *wire.Submission, members []*site.Member) (file []byte, _ error) {
-	var links []*link.Link
-	for _, m := range members {
-		links = append(links, m.Link)
-	}
+	links := lists.Map(members, func(m *site.Member) *link.Link { return m.Link })
 	pull := link.Pull{
 		Line: s.line, Procedure: wireconnect.HospitalServiceGetModelProcedure, Request: &wire.Number{Tally: t.Number},
 		Size: int(min(submission.ModelBytes, form.MaxModelBytes)), Hash: submission.Model, OneByOne: true,

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -24,10 +25,7 @@ type Window struct {
 func (w *Window) advise(from *site.Member, tally uint64) {
 	w.advising.Lock()
 	defer w.advising.Unlock()
-	if w.advice == nil {
-		w.advice = map[*site.Member]uint64{}
-	}
-	w.advice[from] = tally
+	lists.Put(&w.advice, from, tally)
 	furthest := slices.Max(slices.Collect(maps.Values(w.advice)))
 	if known, _ := w.Get(); furthest != known {
 		w.Set(furthest)

@@ -60,15 +60,11 @@ func (k *Keeper) AnswerRecalls(ctx context.Context, recalls chan<- chan struct{}
 		}
 		k.ConfirmConsent()
 		done := make(chan struct{})
-		select {
-		case recalls <- done:
-		case <-ctx.Done():
+		if !wait.Send(ctx, recalls, done) {
 			return
 		}
-		select {
-		case <-done:
+		if wait.On(ctx, done) {
 			_ = os.Remove(begun) // the command otherwise says that it has had no answer
-		case <-ctx.Done():
 		}
 	}
 }

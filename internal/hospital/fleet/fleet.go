@@ -159,10 +159,8 @@ func (m *machine) mayTake(t *ticket) bool {
 
 // await reports whether the job was placed before ctx ended.
 func (t *ticket) await(ctx context.Context) (isPlaced bool) {
-	select {
-	case <-t.placed:
+	if wait.On(ctx, t.placed) {
 		return true
-	case <-ctx.Done():
 	}
 	t.fleet.change(func() {
 		t.fleet.waiting = slices.DeleteFunc(t.fleet.waiting, func(other *ticket) bool { return other == t })

@@ -101,10 +101,8 @@ func (s *Slot) Run(ctx context.Context, work func() error, advance Clock) error 
 		if ctx.Err() != nil {
 			<-finished
 		}
-		select {
-		case <-finished:
+		if wait.Closed(finished) {
 			return context.Cause(ctx)
-		default:
 		}
 	}
 }

@@ -112,12 +112,10 @@ func (w *Worker) awaitTiming(ctx context.Context) error {
 	if w.timed == nil {
 		return nil
 	}
-	select {
-	case <-w.timed:
-		return nil
-	case <-ctx.Done():
+	if !wait.On(ctx, w.timed) {
 		return ctx.Err()
 	}
+	return nil
 }
 
 // Cores returns how many cores it runs models on.

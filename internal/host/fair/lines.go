@@ -1,6 +1,10 @@
 package fair
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+)
 
 // Lines let each party through one at a time. Put before a wait that all share, they give a party one place in that, however many
 // requests it has. The caller bounds how many wait, with a [Pool]. The zero value is ready.
@@ -17,13 +21,10 @@ type line struct {
 // Enter returns once the party's earlier requests have left.
 func (l *Lines[K]) Enter(party K) (leave func()) {
 	l.mu.Lock()
-	if l.of == nil {
-		l.of = map[K]*line{}
-	}
 	own := l.of[party]
 	if own == nil {
 		own = &line{front: make(chan struct{}, 1)}
-		l.of[party] = own
+		lists.Put(&l.of, party, own)
 	}
 	own.length++
 	l.mu.Unlock()

@@ -12,6 +12,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // An Owner is a party, after the groups that it is in, from the widest down: a challenge and then one of
@@ -243,13 +245,10 @@ func (c *Claim) join(owner Owner) {
 	c.holders, c.places = append(c.holderRoom[:0], &c.pool.root), c.placeRoom[:0]
 	for i, name := range owner {
 		group := c.holders[i]
-		if group.members == nil {
-			group.members = map[string]*holder{}
-		}
 		member := group.members[name]
 		if member == nil {
 			member = &holder{name: name}
-			group.members[name] = member
+			lists.Put(&group.members, name, member)
 			if p := c.pool; i == 0 && p.spared > 0 && (!p.crowded || p.sparedParties < MostSpared) {
 				member.spared = p.spared
 				p.sparedParties++

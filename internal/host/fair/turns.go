@@ -4,6 +4,9 @@ import (
 	"container/list"
 	"context"
 	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // Turns shares a few cores in rotation among groups, and within each group among its parties. A party with
@@ -32,12 +35,8 @@ func NewTurns(atOnce int) *Turns { return &Turns{idle: atOnce} }
 // Do runs work in owner's turn, unless ctx ends first. work should compute, and not wait.
 func (t *Turns) Do(ctx context.Context, owner Owner, work func() error) error {
 	if request := t.join(owner); request != nil {
-		select {
-		case <-request.turn:
-		case <-ctx.Done():
-			if t.withdraw(request) {
-				return ctx.Err()
-			}
+		if !wait.On(ctx, request.turn) && t.withdraw(request) {
+			return ctx.Err()
 		}
 	}
 	defer t.pass()
@@ -54,11 +53,8 @@ func (t *Turns) join(owner Owner) *waiter {
 	}
 	group := &t.root
 	for _, name := range owner {
-		if group.members == nil {
-			group.members = map[string]*waiter{}
-		}
 		if group.members[name] == nil {
-			group.members[name] = group.add(&waiter{name: name})
+			lists.Put(&group.members, name, group.add(&waiter{name: name}))
 		}
 		group = group.members[name]
 	}

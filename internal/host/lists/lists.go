@@ -1,4 +1,4 @@
-// Package lists has the few operations on slices that many packages need, and that package slices lacks.
+// Package lists has the few operations on slices and maps that many packages need, and that the standard library lacks.
 // A slice that it returns is new, and never nil.
 package lists
 
@@ -22,7 +22,7 @@ func Convert[To, From Number](numbers []From) []To {
 }
 
 // Pick returns the items at these places.
-func Pick[T any, Place ~int | ~uint32](items []T, places []Place) []T {
+func Pick[T any, Place ~int | ~uint16 | ~uint32](items []T, places []Place) []T {
 	return Map(places, func(place Place) T { return items[place] })
 }
 
@@ -71,4 +71,20 @@ func UpTo[N Number](n int) []N {
 		integers[i] = N(i)
 	}
 	return integers
+}
+
+// Put sets an entry of a map, which it makes if that is nil. So the zero value of whatever holds the map is ready.
+func Put[M ~map[K]V, K comparable, V any](m *M, key K, value V) {
+	if *m == nil {
+		*m = M{}
+	}
+	(*m)[key] = value
+}
+
+// Entry returns an entry of a map of pointers. If there is none, it first puts a zero value there.
+func Entry[K comparable, V any](m *map[K]*V, key K) *V {
+	if (*m)[key] == nil {
+		Put(m, key, new(V))
+	}
+	return (*m)[key]
 }

@@ -30,3 +30,15 @@ func TestAnEmptyResultIsNotNil(t *testing.T) {
 		t.Error("a result is nil")
 	}
 }
+
+func TestANilMapTakesEntries(t *testing.T) {
+	var names map[int]string
+	Put(&names, 1, "one")
+	Put(&names, 2, "two")
+	var counts map[string]*int
+	*Entry(&counts, "a")++
+	*Entry(&counts, "a")++
+	if names[1] != "one" || names[2] != "two" || len(counts) != 1 || *counts["a"] != 2 {
+		t.Errorf("the maps are %v and %v", names, counts)
+	}
+}

@@ -28,6 +28,16 @@ func On[T any](ctx context.Context, ch <-chan T) bool {
 	}
 }
 
+// Send puts one value into a channel, and reports false if ctx ends first. If both could happen, either may.
+func Send[T any](ctx context.Context, ch chan<- T, value T) bool {
+	select {
+	case ch <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // Until is [For] with a moment in place of a length of time.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -42,10 +43,7 @@ func (l Layout) Each() []Layout {
 	if !l.IsPair() {
 		return []Layout{l}
 	}
-	var alone []target.Table
-	for _, t := range l.Tables {
-		alone = append(alone, *t.Alone)
-	}
+	alone := lists.Map(l.Tables, func(t target.Table) target.Table { return *t.Alone })
 	return []Layout{{Tables: alone, Binning: l.Binning}, {Tables: alone, Binning: l.Second}}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -33,9 +34,7 @@ func PairLayout(spec *wire.ChallengeSpec) counts.Layout {
 }
 
 func fitPair(spec *wire.ChallengeSpec) (targets []*wire.Target, l counts.Layout) {
-	for _, t := range spec.Targets {
-		targets = append(targets, proto.CloneOf(t))
-	}
+	targets = lists.Map(spec.Targets, proto.CloneOf)
 	l = Layout(spec)
 	l.Lanes, l.PerRecord = 0, false
 	for bins := uint32(mostPairBins); ; bins -= 2 {

@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -84,8 +85,6 @@ func (c *Consortium) PlayRounds(id []byte, n int) {
 // roundCounts is for records whose one feature is their label.
 func (c *Consortium) roundCounts(hospital string, f *form.Form) []uint64 {
 	records := training.Records{Labels: kinds(f.Enrolment.Records, form.EnrolmentLayout(f.Tally.Panel, f.Spec))}
-	for _, label := range records.Labels {
-		records.Features = append(records.Features, float32(label))
-	}
+	records.Features = lists.Convert[float32](records.Labels)
 	return Must(f.Plan()).Counts(f.Tally.Round, f.Job.Weights, records, c.Key(hospital).Derive("test round", f.Tally.Id))
 }

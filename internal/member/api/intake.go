@@ -124,7 +124,7 @@ type sender struct {
 	name           string
 	streams, slots int
 	newest         *answerer                 // that of its newest stream
-	freed          chan struct{}             // closed when slots next falls; nil if nobody waits for that
+	freed          wait.Signal               // fired when slots falls
 	tokens         [2]chan struct{}          // by bay; they need no lock
 	feeds          chan struct{}             // a token for each; likewise
 	heldUp         atomic.Pointer[time.Time] // when its wait for room last ended; likewise
@@ -315,17 +315,12 @@ func (in *intake) take(ctx context.Context, from *sender, size int) (int, error)
 			intakeGauge.Add(float64(held))
 			return held, nil
 		}
-		if from.freed == nil {
-			from.freed = make(chan struct{})
-		}
-		freed := from.freed
+		freed := from.freed.Next()
 		in.mu.Unlock()
-		select {
-		case <-freed:
-			from.noteHeldUp()
-		case <-ctx.Done():
+		if !wait.On(ctx, freed) {
 			return 0, ctx.Err()
 		}
+		from.noteHeldUp()
 	}
 }
 
@@ -405,10 +400,7 @@ func (in *intake) update(from *sender, streams, slots int) {
 	if streams < 0 && from.streams == 0 {
 		in.ended[from.name] = time.Now()
 	}
-	if from.freed != nil {
-		close(from.freed)
-		from.freed = nil
-	}
+	from.freed.Fire()
 	if from.streams == 0 && from.slots == 0 {
 		delete(in.senders, from.name)
 	}

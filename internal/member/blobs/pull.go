@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // pulls has the callers that want one model share one download. Its zero value is ready, and it is safe for concurrent use.
@@ -27,11 +29,8 @@ type sharedPull struct {
 func (all *pulls) join(ref Ref, holders []uint32) *sharedPull {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.byModel == nil {
-		all.byModel = map[Ref]*sharedPull{}
-	}
 	if all.byModel[ref] == nil {
-		all.byModel[ref] = &sharedPull{token: make(chan struct{}, 1)}
+		lists.Put(&all.byModel, ref, &sharedPull{token: make(chan struct{}, 1)})
 	}
 	p := all.byModel[ref]
 	p.callers++
@@ -71,12 +70,10 @@ func (k *Keeper) Pull(ctx context.Context, ref Ref, owner fair.Owner, holders []
 		sponsor = fmt.Sprint(holders[0])
 	}
 	return k.Peers.Line().InTurn(ctx, ref.pulledBytes, sponsor, owner, func() error {
-		select {
-		case shared.token <- struct{}{}:
-			defer func() { <-shared.token }()
-		case <-ctx.Done():
+		if !wait.Send(ctx, shared.token, struct{}{}) {
 			return context.Cause(ctx)
 		}
+		defer func() { <-shared.token }()
 		return k.withScratch(ref, func(file *os.File) error {
 			if size, err := k.Check(ref); err == nil && size == ref.pulledBytes {
 				return k.Copy(file, ref)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -166,11 +167,8 @@ func (k *Keeper) reportsOf(v *ledger.View, t *wire.Tally) (reports []Ref, _ erro
 }
 
 // SealedReports refers to the reports that a tally has sealed, in the order of its cohort.
-func SealedReports(t *wire.Tally) (reports []Ref) {
-	for _, hash := range t.Seal.GetReports() {
-		reports = append(reports, Evidence(t.Id, hash))
-	}
-	return reports
+func SealedReports(t *wire.Tally) []Ref {
+	return lists.Map(t.Seal.GetReports(), func(hash []byte) Ref { return Evidence(t.Id, hash) })
 }
 
 func (k *Keeper) keepLie(ctx context.Context, number uint64) error {

@@ -46,11 +46,8 @@ func (a *arrivals) dialling(peer p2p.ID, address string) (done func()) {
 	host, _, _ := net.SplitHostPort(address) // it is that of a TCP connection
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.hosts == nil {
-		a.hosts = map[p2p.ID][]string{}
-	}
 	if hosts := a.hosts[peer]; !slices.Contains(hosts, host) {
-		a.hosts[peer] = append(hosts[max(len(hosts)+1-hostsEach, 0):], host)
+		lists.Put(&a.hosts, peer, append(hosts[max(len(hosts)+1-hostsEach, 0):], host))
 	}
 	a.dialled.Store(address, true)
 	return func() { a.dialled.Delete(address) }

@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -36,11 +37,8 @@ func (c *conflicts) ReportConflictingVotes(a, b *types.Vote) {
 func (c *conflicts) keep(from p2p.ID, precommit *cmtproto.Vote) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.uncompared == nil {
-		c.uncompared = map[p2p.ID][]*cmtproto.Vote{}
-	}
 	kept := append(c.uncompared[from], precommit)
-	c.uncompared[from] = kept[max(len(kept)-maxUncompared, 0):]
+	lists.Put(&c.uncompared, from, kept[max(len(kept)-maxUncompared, 0):])
 }
 
 // takeBefore removes the precommits for blocks below a height, and returns them by their heights.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -28,10 +29,7 @@ type Peers struct {
 func (p *Peers) Answer(peer uint32, answer *wire.LastVotes) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.answers == nil {
-		p.answers = map[uint32]*wire.LastVotes{}
-	}
-	p.answers[peer] = answer
+	lists.Put(&p.answers, peer, answer)
 }
 
 // Meet makes these the peers.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
@@ -42,11 +43,8 @@ type search struct {
 func (n *Nonces) Add(entry []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.entries == nil {
-		n.entries = map[string]bool{}
-	}
 	if len(n.entries) < maxNonces {
-		n.entries[string(entry)] = true
+		lists.Put(&n.entries, string(entry), true)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -40,10 +41,7 @@ func (r *Recovery) Remind(ctx context.Context) {
 	for ok := true; ok; ok = wait.For(ctx, remindEvery) {
 		refusals, differing := 0, r.Replica.Differing()
 		for _, source := range r.sources() {
-			if contacts[source.ID] == nil {
-				contacts[source.ID] = new(contact)
-			}
-			c, own := contacts[source.ID], own
+			c, own := lists.Entry(&contacts, source.ID), own
 			differs := slices.ContainsFunc(differing, func(m *wire.Member) bool { return m.Id == source.ID })
 			if c.refuses.Load() {
 				refusals++

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -214,11 +215,8 @@ func (r *Recovery) Explain(err error) error {
 	return err
 }
 
-func (r *Recovery) differing() (names []string) {
-	for _, member := range r.Replica.Differing() {
-		names = append(names, member.Card.Name)
-	}
-	return names
+func (r *Recovery) differing() []string {
+	return lists.Map(r.Replica.Differing(), func(member *wire.Member) string { return member.Card.Name })
 }
 
 func differentHistories(others []string) string {

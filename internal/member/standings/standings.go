@@ -69,10 +69,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			return err
 		})
 		wait.For(ctx, followEvery)
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
+		wait.On(ctx, advanced)
 	}
 }
 

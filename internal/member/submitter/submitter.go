@@ -160,12 +160,10 @@ func (s *Submitter) spread(entry []byte, to []uint32) {
 
 // Wait returns the ledger's verdict on the entry.
 func (p *Pending) Wait(ctx context.Context) error {
-	select {
-	case <-p.done:
-		return p.verdict
-	case <-ctx.Done():
+	if !wait.On(ctx, p.done) {
 		return errNotOrdered
 	}
+	return p.verdict
 }
 
 // Committed must be told of each block, with the verdict on each of its entries.

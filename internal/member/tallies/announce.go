@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -140,11 +141,8 @@ func (w *Worker) TakeAnnouncement(from uint32, s *wire.AnnouncementSignature) {
 			return
 		}
 	}
-	if all.ahead == nil {
-		all.ahead = map[uint32][]*wire.AnnouncementSignature{}
-	}
 	held := append(all.ahead[from], &wire.AnnouncementSignature{Digest: s.Digest, Signature: s.Signature})
-	all.ahead[from] = held[max(len(held)-mostAnnounced, 0):]
+	lists.Put(&all.ahead, from, held[max(len(held)-mostAnnounced, 0):])
 }
 
 // count needs the lock. An announcement does not change once it is complete.

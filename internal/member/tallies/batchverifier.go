@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -226,11 +227,7 @@ func verifyRows(batch []*check) {
 		byKey[job.key] = append(byKey[job.key], job)
 	}
 	for key, jobs := range byKey {
-		sent := make([]tally.SentReport, len(jobs))
-		for i, job := range jobs {
-			sent[i] = job.sent
-		}
-		reports, errs := key.CheckReports(sent)
+		reports, errs := key.CheckReports(lists.Map(jobs, func(job *check) tally.SentReport { return job.sent }))
 		for i, job := range jobs {
 			job.report = reports[i]
 			if errs[i] != nil {

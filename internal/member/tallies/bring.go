@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -37,10 +38,7 @@ type waitingCommitment struct {
 func (u *unbrought) add(c *waitingCommitment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.all == nil {
-		u.all = map[*waitingCommitment]struct{}{}
-	}
-	u.all[c] = struct{}{}
+	lists.Put(&u.all, c, struct{}{})
 }
 
 func (u *unbrought) remove(c *waitingCommitment) {

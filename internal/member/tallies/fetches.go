@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -54,9 +55,6 @@ type retriedFetchState struct {
 func (e *retriedFetches) want(ctx context.Context, wanted map[string]retriedFetch, failed func(error)) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.running == nil {
-		e.running = map[sponsor]int{}
-	}
 	e.waiting = map[sponsor][]func(){}
 	known := make(map[string]*retriedFetchState, len(wanted))
 	for name, fetch := range wanted {
@@ -85,7 +83,7 @@ func (e *retriedFetches) fillSlots(s sponsor) {
 
 func (e *retriedFetches) start(ctx context.Context, fetch retriedFetch, state *retriedFetchState, failed func(error)) {
 	state.running = true
-	e.running[fetch.sponsor]++
+	lists.Put(&e.running, fetch.sponsor, e.running[fetch.sponsor]+1)
 	go func() {
 		err := fetch.run(ctx)
 		e.mu.Lock()

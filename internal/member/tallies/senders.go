@@ -3,6 +3,8 @@ package tallies
 import (
 	"sync"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // sendersGap is the longest pause between two reports from a hospital that has a backlog for this member.
@@ -27,13 +29,7 @@ type sending struct {
 func (s *senders) begin(hospital string) (end func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.all == nil {
-		s.all = map[string]*sending{}
-	}
-	if s.all[hospital] == nil {
-		s.all[hospital] = new(sending)
-	}
-	from := s.all[hospital]
+	from := lists.Entry(&s.all, hospital)
 	from.reports++
 	return func() {
 		s.mu.Lock()

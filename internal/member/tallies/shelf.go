@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -67,16 +68,13 @@ func (s *shelf) put(key shelfKey, bytes []byte) {
 	if s.closed {
 		return
 	}
-	if s.things == nil {
-		s.things = map[shelfKey]shelved{}
-	}
 	thing := s.things[key]
 	if thing.bytes == nil && thing.size > 0 && thing.size == len(bytes) && thing.hash == sha256.Sum256(bytes) {
 		return // peers repeat their shares
 	}
 	growth := len(bytes) - len(thing.bytes)
 	thing.bytes, thing.size = bytes, len(bytes)
-	s.things[key] = thing
+	lists.Put(&s.things, key, thing)
 	if s.claim == nil && !s.gaveWay {
 		s.claim = s.pool.Claim(s.owner, 0, func() { go s.giveWay() })
 	}

@@ -109,9 +109,7 @@ func (v *vouches) run(ctx context.Context) {
 	for wait.On(ctx, v.wake) {
 		_, lastCall := v.lastCall.Get()
 		for more := true; more; {
-			select {
-			case v.unordered <- struct{}{}:
-			case <-ctx.Done():
+			if !wait.Send(ctx, v.unordered, struct{}{}) {
 				return
 			}
 			var t *batchHandle

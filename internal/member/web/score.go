@@ -179,10 +179,7 @@ type subgroupRow struct {
 
 // divisions gives each subgroup the metrics of the headline, with all their whiskers on one scale.
 func divisions(s *score.Score, headline []estimate) (all []division) {
-	var ranking []estimate
-	for _, g := range s.Subgroups {
-		ranking = append(ranking, g.Metrics.Estimate(headline[0].Metric))
-	}
+	ranking := lists.Map(s.Subgroups, func(g score.Subgroup) estimate { return g.Metrics.Estimate(headline[0].Metric) })
 	for i, whisker := range whiskers(ranking) {
 		g := s.Subgroups[i]
 		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker, Errata: g.Errata}

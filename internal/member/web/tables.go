@@ -64,12 +64,7 @@ type comparison struct {
 // comparisons are nil if the figures of the whole say it all.
 func comparisons(tables metrics.Tables, rankBy string) (all []comparison) {
 	for kind := range target.Region + 1 {
-		var alike metrics.Tables
-		for _, t := range tables {
-			if t.Kind == kind && !tables.IsAllOf(&t) {
-				alike = append(alike, t)
-			}
-		}
+		alike := metrics.Tables(lists.Filter(tables, func(t metrics.Scored) bool { return t.Kind == kind && !tables.IsAllOf(&t) }))
 		if alike == nil {
 			continue
 		}

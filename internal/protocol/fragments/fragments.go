@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -83,11 +84,7 @@ func (c *Code) Cut(report []byte) (*wire.CodedReport, [][]byte) {
 	if err := c.encoder.Encode(fragments); err != nil {
 		panic(err) // their number and sizes are right
 	}
-	coded := &wire.CodedReport{ReportBytes: uint32(len(report))}
-	for _, fragment := range fragments {
-		coded.Hashes = append(coded.Hashes, wire.Hash(fragment))
-	}
-	return coded, fragments
+	return &wire.CodedReport{ReportBytes: uint32(len(report)), Hashes: lists.Map(fragments, wire.Hash)}, fragments
 }
 
 var errMalformed = wire.Refuse(wire.Reason_REASON_MALFORMED, "these are not the fragments of a report")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -99,19 +100,11 @@ func (l *Line) oneByOne(ctx context.Context, size int, download func() (*Link, e
 	return l.alone[classOf(size)].Do(ctx, fair.Owner{""}, timed)
 }
 
-// recordOf needs the lock.
-func (l *Line) recordOf(member *Link) *record {
-	if l.members[member] == nil {
-		l.members[member] = new(record)
-	}
-	return l.members[member]
-}
-
 // noteRate records what the whole line has carried in a member's trial.
 func (l *Line) noteRate(member *Link, whole float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := l.recordOf(member)
+	r := lists.Entry(&l.members, member)
 	r.rate, r.measured = whole, time.Now()
 }
 
@@ -142,11 +135,11 @@ func (l *Line) mayBeWider(rate, ample float64, faulty int) bool {
 func (l *Line) noteLag(member *Link) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.recordOf(member).lagged = time.Now()
+	lists.Entry(&l.members, member).lagged = time.Now()
 }
 
 func (l *Line) hasLagged(member *Link) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Since(l.recordOf(member).lagged) < lagLife
+	return time.Since(lists.Entry(&l.members, member).lagged) < lagLife
 }

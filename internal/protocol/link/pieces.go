@@ -136,10 +136,7 @@ func (p *Pieces) keep(hash, piece []byte, failure error) {
 	p.begun, p.begunHash = nil, nil
 	switch {
 	case failure == nil:
-		if p.whole == nil {
-			p.whole = map[string][]byte{}
-		}
-		p.whole[string(hash)] = piece
+		lists.Put(&p.whole, string(hash), piece)
 		held, _ := p.bytes.Get()
 		p.bytes.Set(held + len(piece))
 	case !errors.Is(failure, ErrOtherBytes):

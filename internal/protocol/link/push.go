@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -101,10 +102,7 @@ func (p *Push) Leave(member *Link) {
 func (p *Push) NoteUnreached(member *Link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.unreached == nil {
-		p.unreached = map[*Link]bool{}
-	}
-	p.unreached[member] = true
+	lists.Put(&p.unreached, member, true)
 }
 
 // NoteAlive records whether a member has answered a short call in time. One that holds the whole model has PassOn only while it does.

@@ -59,12 +59,10 @@ func Resized(ctx context.Context, bytes int) context.Context {
 
 // enter reports whether there was room before ctx ended. A fetch that is larger than the window goes alone.
 func (s windowShare) enter(ctx context.Context) bool {
-	select {
-	case s.head <- struct{}{}:
-		defer func() { <-s.head }()
-	case <-ctx.Done():
+	if !wait.Send(ctx, s.head, struct{}{}) {
 		return false
 	}
+	defer func() { <-s.head }()
 	for !s.take() {
 		if !wait.On(ctx, s.freed) {
 			return false

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -149,10 +150,7 @@ func (s *Score) NoiseWarning() string {
 	if i := slices.IndexFunc(metrics.All, func(m metrics.Metric) bool { return s.Metrics.Unranked[m.Name] != "" }); i >= 0 {
 		sentences = append(sentences, fmt.Sprintf("Its %s is given with its bound, but cannot rank it, because %s.", metrics.All[i].Title, s.Metrics.Unranked[metrics.All[i].Name]))
 	}
-	var blurred []string
-	for _, name := range s.Metrics.Blurred {
-		blurred = append(blurred, metrics.Find(name).Title)
-	}
+	blurred := lists.Map(s.Metrics.Blurred, func(name string) string { return metrics.Find(name).Title })
 	if blurred != nil {
 		sentences = append(sentences, fmt.Sprintf("The counts are too coarse to show this model closely, so rely on the interval of each of these, and not on its value: %s.", strings.Join(blurred, ", ")))
 	}

@@ -424,10 +424,7 @@ const leastEdge = 0x1p-120
 // one float32, as risks near 1 are, so edges are moved apart by their last bits until they rise.
 func (s Sample) edgesAt(t target.Table, cuts []int64) []float32 {
 	least, most := limits(t)
-	edges := make([]float32, len(cuts))
-	for i, cut := range cuts {
-		edges[i] = float32(s.Value(cut))
-	}
+	edges := lists.Map(cuts, func(cut int64) float32 { return float32(s.Value(cut)) })
 	if t.Kind != target.Risk {
 		makeRise(edges, least, most)
 		return edges

@@ -7,14 +7,12 @@ import (
 	"math/big"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // writtenOut returns the constraints, with the filters' terms in them.
 func writtenOut(c *circuit.Circuit) []circuit.Sum {
-	sums := make([]circuit.Sum, len(c.Constraints))
-	for n, s := range c.Constraints {
-		sums[n] = circuit.Sum{}.PlusSum(1, s)
-	}
+	sums := lists.Map(c.Constraints, func(s circuit.Sum) circuit.Sum { return circuit.Sum{}.PlusSum(1, s) })
 	for _, f := range c.Filters {
 		for _, window := range f.Windows {
 			for j, row := range f.Rows {

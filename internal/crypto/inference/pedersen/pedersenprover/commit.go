@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // ScalarBits is the length of the greatest scalar.
@@ -87,11 +88,7 @@ func CommitFromTable(indices [][]uint16, length int, table, blinders []group.Sca
 	// With so many buckets, weighing them would cost more than this.
 	points, limbs := make([]group.Point, len(indices)), scalars.LimbsOf(table)
 	for k := range points {
-		vector := make([]scalars.Limbs, len(indices[k]))
-		for i, index := range indices[k] {
-			vector[i] = limbs[index]
-		}
-		points[k] = *Commit(vector, ScalarBits, &blinders[k])
+		points[k] = *Commit(lists.Pick(limbs, indices[k]), ScalarBits, &blinders[k])
 	}
 	return points
 }

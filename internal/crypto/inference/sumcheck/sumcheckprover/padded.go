@@ -6,14 +6,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // ProvePadded spoils the vectors. It fails only if the workers' context ends.
 func ProvePadded(workers parallel.Pool, w *tape.Writer, weights []group.Scalar, pairs []Pair, pads []group.Scalar) (*sumcheck.Claims, error) {
-	var lengths []int
-	for _, p := range pairs {
-		lengths = append(lengths, len(p.A))
-	}
+	lengths := lists.Map(pairs, func(p Pair) int { return len(p.A) })
 	point, lastWeights, err := prove(workers, w, weights, pairs, pads)
 	if err != nil {
 		return nil, err

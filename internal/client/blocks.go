@@ -13,20 +13,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// A Limit gives one call its time.
+type Limit func(context.Context) (context.Context, context.CancelFunc)
+
 // Blocks calls visit on each block after one checkpoint, up to and including another. The first
 // is the ledger's genesis or one that the caller has reached before, and the second is a view's.
 //
 // Only the end of the hash chain is signed, so the pages are fetched from the last to the first. Each is then
 // proved as it comes, and can come from any member. They wait in a temporary file until the first is there.
-func (c *Client) Blocks(ctx context.Context, after, upTo *wire.Checkpoint, visit func(*wire.Block) error) error {
-	return c.BlocksWithin(ctx, context.WithCancel, after, upTo, visit)
-}
-
-// A Limit gives one call its time.
-type Limit func(context.Context) (context.Context, context.CancelFunc)
-
-// BlocksWithin is [Client.Blocks] with a limit on the wait for each page, however many there are.
-func (c *Client) BlocksWithin(ctx context.Context, limit Limit, after, upTo *wire.Checkpoint, visit func(*wire.Block) error) error {
+// The limit is on the wait for each page, however many there are.
+func (c *Client) Blocks(ctx context.Context, limit Limit, after, upTo *wire.Checkpoint, visit func(*wire.Block) error) error {
 	spool, err := os.CreateTemp("", "tallyboard-blocks-")
 	if err != nil {
 		return err

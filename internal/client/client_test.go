@@ -164,7 +164,7 @@ func (s *scene) testRecord(t *testing.T) {
 		"gives short pages": func(b *wire.Blocks) { b.Blocks = b.Blocks[:1] },
 	} {
 		history := genesis.History
-		err := hearingFirst(t, s.Consortium, editing(edit)).Blocks(s.ctx, genesis, view.At(), func(b *wire.Block) error {
+		err := hearingFirst(t, s.Consortium, editing(edit)).Blocks(s.ctx, context.WithCancel, genesis, view.At(), func(b *wire.Block) error {
 			history = ledger.NextHistory(history, wire.Encode(b))
 			return nil
 		})

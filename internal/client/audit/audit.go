@@ -178,7 +178,7 @@ func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint, resumedAt
 	replaying := longwork.Begin(ctx, "replaying blocks", int(signed.Height-from))
 	defer replaying.End()
 	var broken error // after which the record may have half a block
-	err := a.Client.BlocksWithin(ctx, a.limit, a.at, signed, func(block *wire.Block) error {
+	err := a.Client.Blocks(ctx, a.limit, a.at, signed, func(block *wire.Block) error {
 		entries += len(block.Entries)
 		replaying.Add(1)
 		if ctx.Err() != nil {

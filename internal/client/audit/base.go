@@ -33,7 +33,7 @@ func (a *auditor) crossGap(ctx context.Context, base *wire.Checkpoint) error {
 	if reached.Height > base.Height || (reached.Height == base.Height && a.at != nil && !bytes.Equal(reached.Root, base.Root)) {
 		return fmt.Errorf("the members upgraded their ledger from height %d, and an earlier audit saw another state at %d; %s", base.Height, reached.Height, otherHistory)
 	}
-	if err := a.Client.BlocksWithin(ctx, a.limit, reached, base, func(*wire.Block) error { return context.Cause(ctx) }); err != nil {
+	if err := a.Client.Blocks(ctx, a.limit, reached, base, func(*wire.Block) error { return context.Cause(ctx) }); err != nil {
 		if a.at != nil {
 			return fmt.Errorf("%w; if the members are in reach, %s", err, otherHistory)
 		}

@@ -54,10 +54,10 @@ func Ints(list []uint32) (wide []int) {
 }
 
 // Values returns how many an array of this shape has.
-func Values(shape []int) int {
+func Values[Side int | int64](shape []Side) int {
 	values := 1
 	for _, side := range shape {
-		values *= side
+		values *= int(side)
 	}
 	return values
 }

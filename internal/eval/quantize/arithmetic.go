@@ -33,7 +33,7 @@ func cast(s step) []element {
 		case isReal(s.elem):
 			e.source = s.then(e.source, func(x float64) float64 { return x })
 			if s.model.TensorType(s.Input[0]) != onnx.DataType_FLOAT { // a float64 holds any float32
-				e.form = s.noisy(e.form, roundingError(e.form.size, 0))
+				e.form = s.noisy(e.form, roundingError(roundoff, e.form.size, 0))
 			}
 			if e.kind == constant {
 				e = constantElement(s.castNumber(e.form.bias))

@@ -39,11 +39,7 @@ const (
 var probabilityNoise = everywhere(8 * roundoff)
 
 // roundingError bounds the error of a sum of so many products, in any order, whose sizes add up to magnitude.
-func roundingError(magnitude bound, products int) bound {
-	return roundingErrorAt(roundoff, magnitude, products)
-}
-
-func roundingErrorAt(roundoff float64, magnitude bound, products int) bound {
+func roundingError(roundoff float64, magnitude bound, products int) bound {
 	if magnitude.box == 0 {
 		return bound{}
 	}
@@ -79,7 +75,7 @@ func (n *network) noiseOfSum(forms []form, factors []float64, terms []term, magn
 	if depth > 1 { // in a deep network, errors are taken to be independent
 		operands = int(math.Sqrt(float64(operands))) + 1
 	}
-	return noise.plus(1, roundingErrorAt(cmp.Or(n.roundoff, roundoff), magnitude, operands))
+	return noise.plus(1, roundingError(cmp.Or(n.roundoff, roundoff), magnitude, operands))
 }
 
 // readUncast returns the tensors that some node reads, other than a Cast to float32.

@@ -62,7 +62,7 @@ func (s step) sums(width int) []form {
 			}
 			reaches[t.first+j] += largest
 			r.largest, r.reach = max(r.largest, largest), max(r.reach, reaches[t.first+j])
-			r.noise[t.first+j] += roundingError(everywhere(reaches[t.first+j]), 0).box
+			r.noise[t.first+j] += roundingError(roundoff, everywhere(reaches[t.first+j]), 0).box
 		}
 		r.trees = append(r.trees, t)
 	}

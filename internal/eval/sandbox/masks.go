@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
@@ -39,9 +40,9 @@ func (s *session) lendMasks(outputs *tensors, space *workspace) {
 	for i := range sized(&space.masks, len(s.Outputs.Masks)) {
 		drawn, m := &space.masks[i], s.Outputs.Masks[i]
 		if m.Type == onnx.DataType_FLOAT {
-			lendShaped(outputs, cleared(&drawn.scores, elements(m.Shape)), m.Shape)
+			lendShaped(outputs, cleared(&drawn.scores, bundle.Values(m.Shape)), m.Shape)
 		} else {
-			lendShaped(outputs, cleared(&drawn.labels, elements(m.Shape)), m.Shape)
+			lendShaped(outputs, cleared(&drawn.labels, bundle.Values(m.Shape)), m.Shape)
 		}
 	}
 }

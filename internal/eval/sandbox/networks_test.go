@@ -191,7 +191,7 @@ func (n exported) inTheRuntime(t *testing.T, records []bundlefile.Tensor, check 
 	if n.Draws {
 		shape = n.admitted.Outputs.Masks[0].Shape
 	}
-	out, spent := make([]float32, elements(shape)), cputime.Thread()-began
+	out, spent := make([]float32, bundle.Values(shape)), cputime.Thread()-began
 	for i, record := range records {
 		given := []bundlefile.Tensor{record}
 		if in := (bundle.Input{Least: n.Least, Most: n.Most}); len(names) > 1 {

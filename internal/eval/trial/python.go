@@ -203,11 +203,7 @@ func (p *python) call(into []readout.Prediction, records int, inputs []float32) 
 
 // readMask returns it packed, or nil if it is not usable.
 func readMask[T float32 | int32](from io.Reader, mask model.Mask, sides []int) ([]byte, error) {
-	count := int64(1)
-	for _, side := range mask.Shape {
-		count *= side
-	}
-	values, packed := make([]T, count), make([]byte, mask.Target.Bytes())
+	values, packed := make([]T, bundle.Values(mask.Shape)), make([]byte, mask.Target.Bytes())
 	if err := readTensor(from, values); err != nil || !segment.Pack(mask.Target, sides, mask.Shape, values, packed) {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		}
 		isRepeat = true
 		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
-		err := post(posting, &wire.Entry{Generation: d.GenerationToName(), Step: &wire.Entry_Working{Working: working}})
+		err := post(posting, &wire.Entry{Generation: d.Generation, Step: &wire.Entry_Working{Working: working}})
 		cancel()
 		c.Log.Debug("sent a sign of life", "height", d.Height, "error", err)
 		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))

@@ -386,12 +386,8 @@ func (d *delivery) review() {
 
 // blamesReport tells a refusal of the report from one by a member that is only behind.
 func blamesReport(err error) bool {
-	switch link.Refusal(err).GetReason() {
-	case wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_PROOF:
-		return true
-	default:
-		return false
-	}
+	reason := link.Refusal(err).GetReason()
+	return reason == wire.Reason_REASON_MALFORMED || reason == wire.Reason_REASON_BAD_SIGNATURE || reason == wire.Reason_REASON_BAD_PROOF
 }
 
 var steps = monitor.NewSteps("hospital")

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -34,10 +35,7 @@ type uplink struct {
 
 // rateNow needs the lock.
 func (u *uplink) rateNow() float64 {
-	if u.rate == 0 {
-		return firstRate
-	}
-	return u.rate
+	return cmp.Or(u.rate, firstRate)
 }
 
 // room returns how many bytes the line can carry within some time, after those that it has been given, and how long those take.

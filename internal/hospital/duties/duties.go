@@ -14,15 +14,12 @@ import (
 // State is what the ledger asked of this hospital at one height. It is immutable.
 type State struct {
 	Height uint64
-	// Generation is the id of the ledger's at that height.
+	// Generation is the id of the ledger's at that height. A report or a sign of life that answers this state names it.
 	Generation []byte
 	Record     *wire.Hospital
 	Owed       map[uint64]*wire.Tally
 	Jobs       map[uint64]*wire.Job // by tally, for rounds of training
 }
-
-// GenerationToName returns what a report or a sign of life that answers this state names as its generation.
-func (d *State) GenerationToName() []byte { return d.Generation }
 
 // next reads a later state. A feed carries each owed tally only once, so those that d has are kept.
 // Only the width of their noise can have changed, which the hospital's own record then says.

@@ -3,7 +3,6 @@ package enrolment
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,11 +28,7 @@ func awaitRecall(ctx context.Context, data string) error {
 	if err := os.WriteFile(filepath.Join(data, recallAsked), nil, 0o600); err != nil {
 		return err
 	}
-	mayExist := func(name string) bool {
-		_, err := os.Stat(filepath.Join(data, name))
-		return !errors.Is(err, fs.ErrNotExist)
-	}
-	for (mayExist(recallAsked) || mayExist(recallBegun)) && durable.IsLocked(data) {
+	for (durable.MayExist(filepath.Join(data, recallAsked)) || durable.MayExist(filepath.Join(data, recallBegun))) && durable.IsLocked(data) {
 		if !wait.For(ctx, lookEvery/10) {
 			return errors.New("one is still on its way, or the node gave no answer")
 		}

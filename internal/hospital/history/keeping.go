@@ -103,7 +103,7 @@ func (m *Memory) syncSeen() error {
 	case seen.Height == 0 || (err == nil && seen.Height == m.syncedHeight):
 		return nil
 	case err == nil && info.Size() == int64(len(text)):
-		err = overwrite(m.keptSeen, text)
+		err = durable.Overwrite(m.keptSeen, text)
 	default:
 		err = durable.WriteFile(m.keptSeen, text, 0o600)
 	}
@@ -111,15 +111,6 @@ func (m *Memory) syncSeen() error {
 		m.syncedHeight = seen.Height
 	}
 	return err
-}
-
-func overwrite(path string, text []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text)
-	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // keepSeen is syncSeen for a folder that has been checked.

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -65,7 +66,7 @@ func Open(s *site.Site, ownsFolder bool) (*Memory, error) {
 	if err := s.Client.SyncSeen(m.keptSeen); err != nil {
 		return nil, err
 	}
-	reliable := exists(m.keptSeen) && original.Is(s.Data)
+	reliable := durable.MayExist(m.keptSeen) && original.Is(s.Data)
 	if reliable && witness.kept > s.Client.Height() {
 		if err := original.Unstamp(s.Data); err != nil {
 			return nil, err
@@ -92,7 +93,7 @@ const coveredFile = "seen-covers"
 func (m *Memory) reportedSinceKept() bool {
 	seen, noSeen := os.Stat(m.keptSeen)
 	reports, noReports := os.Stat(auditlog.Path(m.site.Data))
-	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime()) && !exists(filepath.Join(m.site.Data, coveredFile))
+	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime()) && !durable.MayExist(filepath.Join(m.site.Data, coveredFile))
 }
 
 // Check must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.

@@ -40,14 +40,9 @@ const leftBehind = "left behind after a fork\n"
 // ownDoubt is there if this folder knew too little to rule a fork out. Other notes are empty.
 const ownDoubt = "this folder cannot rule a fork out\n"
 
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
 // note makes a file in the data folder, unless it is there, and returns once it is synced.
 func (m *Memory) note(content []byte, names ...string) error {
-	if exists(filepath.Join(m.site.Data, filepath.Join(names...))) {
+	if durable.MayExist(filepath.Join(m.site.Data, filepath.Join(names...))) {
 		return nil
 	}
 	return m.write(content, names...)
@@ -115,7 +110,7 @@ func (m *Memory) ServedOn(panel string) (commitment []byte, _ *wire.ChallengeSpe
 // retireAfterFork retires every challenge that was served, if the operator has since chosen a new history by deleting what the
 // hospital had seen. It need not have met the fork itself. After a crash, the next call finishes.
 func (m *Memory) retireAfterFork() error {
-	if exists(m.keptSeen) {
+	if durable.MayExist(m.keptSeen) {
 		return nil
 	}
 	earlier, noEarlier := os.ReadDir(filepath.Join(m.site.Data, earlierFolder))
@@ -148,7 +143,7 @@ func (m *Memory) noteEarlier(record *wire.Hospital) error {
 
 // completeVersion1 does that for a reliable folder which version 1 stamped. What was served goes first and names the same challenges, so a crash loses none.
 func (m *Memory) completeVersion1(self *ledger.View, record *wire.Hospital) error {
-	if !m.ownsFolder || exists(filepath.Join(m.site.Data, earlierFolder)) {
+	if !m.ownsFolder || durable.MayExist(filepath.Join(m.site.Data, earlierFolder)) {
 		return nil
 	}
 	if err := m.noteServedEarlier(self, record); err != nil {
@@ -187,7 +182,7 @@ func reportedOn(record *wire.Hospital) (panels []string) {
 func (m *Memory) RetireDoubted(record *wire.Hospital) (retired []string, _ error) {
 	for _, duty := range record.GetDuties() {
 		challenge, height := form.ChallengeOf(duty.Panel), fmt.Sprint(duty.DoubtedHeight)
-		if duty.DoubtedHeight == 0 || exists(filepath.Join(m.site.Data, heededFolder, challenge, height)) {
+		if duty.DoubtedHeight == 0 || durable.MayExist(filepath.Join(m.site.Data, heededFolder, challenge, height)) {
 			continue
 		}
 		if err := m.Retire(challenge); err != nil {
@@ -214,7 +209,7 @@ func (m *Memory) IsOwnDoubt(challenge string) bool {
 
 // IsRetired reports whether the folder keeps a challenge retired.
 func (m *Memory) IsRetired(challenge string) bool {
-	wasRetired := exists(filepath.Join(m.site.Data, retiredFolder, challenge)) || exists(filepath.Join(m.site.Data, forkedFolder, challenge))
+	wasRetired := durable.MayExist(filepath.Join(m.site.Data, retiredFolder, challenge)) || durable.MayExist(filepath.Join(m.site.Data, forkedFolder, challenge))
 	return wasRetired && m.rejoinedAt(challenge) == 0
 }
 
@@ -222,7 +217,7 @@ func (m *Memory) IsRetired(challenge string) bool {
 func (m *Memory) rejoinedAt(challenge string) uint64 {
 	const notYet = math.MaxUint64 // as version 3 wrote it
 	height := m.readNumber(rejoinedFolder, challenge)
-	if height == notYet || exists(filepath.Join(m.site.Data, forkedFolder, challenge)) || m.readNumber(leftFolder, challenge) != 0 {
+	if height == notYet || durable.MayExist(filepath.Join(m.site.Data, forkedFolder, challenge)) || m.readNumber(leftFolder, challenge) != 0 {
 		return 0
 	}
 	return height
@@ -281,7 +276,7 @@ func (m *Memory) Rejoin(challenge string, height uint64) error {
 
 // NoteServed must return before the first report on a panel.
 func (m *Memory) NoteServed(panel string, commitment []byte, spec *wire.ChallengeSpec) error {
-	if exists(m.ServedPath(panel)) {
+	if durable.MayExist(m.ServedPath(panel)) {
 		return nil
 	}
 	// What it has seen goes first, or a restart would take the lack of it for the operator's choice.

@@ -48,12 +48,7 @@ func IsLocked(dir string) bool {
 
 // Probe writes and syncs one byte in a folder that this process has locked. On a disk that hangs, so does the call.
 func Probe(dir string) error {
-	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_WRONLY, 0) // whose content nothing reads
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte{'\n'})
-	return errors.Join(err, file.Sync(), file.Close())
+	return Overwrite(filepath.Join(dir, lockFile), []byte{'\n'}) // whose content nothing reads
 }
 
 // TakeTurn waits until nobody else has the turn in a folder, and keeps it until done is called or the process ends. It is for

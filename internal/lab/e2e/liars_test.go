@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -102,7 +103,7 @@ func (c *cluster) eachBlock(visit func(*wire.Block)) {
 	ok(c.t, err)
 	view, err := c.Client.Consortium(c.ctx)
 	ok(c.t, err)
-	ok(c.t, c.Client.Blocks(c.ctx, genesis.Checkpoint, view.At(), func(block *wire.Block) error {
+	ok(c.t, c.Client.Blocks(c.ctx, context.WithCancel, genesis.Checkpoint, view.At(), func(block *wire.Block) error {
 		visit(block)
 		return nil
 	}))

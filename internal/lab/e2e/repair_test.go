@@ -106,16 +106,16 @@ func (c *cluster) keepOnlyReports(n *local.Node, s submission) {
 	pack := packs.Hash(s.id)
 	hashes, err := store.Index(pack)
 	ok(c.t, err)
-	var reports []packs.Item
+	var reports [][]byte
 	for _, hash := range hashes {
 		blob, err := store.Get(pack, hash)
 		ok(c.t, err)
 		if _, _, err := form.ParseReport(c.Trust.ID, blob); err == nil {
-			reports = append(reports, packs.Item{Pack: pack, Data: blob})
+			reports = append(reports, blob)
 		}
 	}
 	ok(c.t, store.Remove(pack))
-	ok(c.t, store.Put(reports...))
+	ok(c.t, store.Put(pack, reports...))
 }
 
 // A member may start despite the damage, or stop. It must not panic, and if it stops it must say what to do.

@@ -186,10 +186,7 @@ func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
 
 // Threshold returns the risk above which a target's records are predicted to be of class 1.
 func Threshold(t *wire.Target) float32 {
-	if t.Threshold == 0 {
-		return 0.5
-	}
-	return t.Threshold
+	return cmp.Or(t.Threshold, 0.5)
 }
 
 // check writes each comparison so that NaN fails it.

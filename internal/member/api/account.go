@@ -172,6 +172,11 @@ func whileUnread(r *http.Request, step func() error) error {
 	if r.ContentLength >= 0 {
 		size = int(min(r.ContentLength, link.ReceiveWindow))
 	}
+	return a.whileHolding(size, step)
+}
+
+// whileHolding charges the request for so much more until a step ends.
+func (a *account) whileHolding(size int, step func() error) error {
 	if err := a.grow(size); err != nil {
 		return err
 	}
@@ -365,10 +370,5 @@ type chargedStream struct {
 }
 
 func (s chargedStream) Send(message any) error {
-	cost := costOf(message)
-	if err := s.account.grow(cost); err != nil {
-		return err
-	}
-	defer s.account.grow(-cost)
-	return s.StreamingHandlerConn.Send(message)
+	return s.account.whileHolding(costOf(message), func() error { return s.StreamingHandlerConn.Send(message) })
 }

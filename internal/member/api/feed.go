@@ -30,12 +30,7 @@ func (api hospitalAPI) feed(ctx context.Context, name string, follow *wire.Follo
 		return err
 	}
 	charged := func(a *wire.Assignment) error {
-		cost := costOf(a)
-		if err := accountOf(ctx).grow(cost); err != nil {
-			return err
-		}
-		defer accountOf(ctx).grow(-cost)
-		return send(a)
+		return accountOf(ctx).whileHolding(costOf(a), func() error { return send(a) })
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

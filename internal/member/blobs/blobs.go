@@ -394,11 +394,10 @@ func (k *Keeper) PutModel(file []byte) error { return k.put(k.models, wire.Hash(
 
 func (k *Keeper) put(store *packs.Store, pack []byte, blobs ...[]byte) error {
 	defer steps.Time("store")()
-	var items []packs.Item
-	for _, blob := range blobs {
-		items = append(items, packs.Item{Pack: Hash(pack), Data: blob})
+	if len(blobs) == 0 {
+		return nil // as in AppendEvidence
 	}
-	return k.failOn(store.Put(items...))
+	return k.failOn(store.Put(Hash(pack), blobs...))
 }
 
 // failOn stops the member if err says that the disk has failed, and returns err.

@@ -2,8 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -38,8 +36,7 @@ func (r *Recovery) mustRebuild() bool { return IsRebuilding(r.Dir) }
 
 // IsRebuilding reports whether a member has found a data folder old or empty, and has yet to catch up on it.
 func IsRebuilding(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, rebuildFile))
-	return !errors.Is(err, fs.ErrNotExist)
+	return durable.MayExist(filepath.Join(dir, rebuildFile))
 }
 
 // Rebuild does nothing unless the disk has proved old or empty. Then it fetches the ledger up to a decided

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -149,11 +150,7 @@ func (d *downloading) candidates() []*Link {
 // forgiveOutages has the members asked again that were busy or out of reach, and reports whether there are any.
 func (d *downloading) forgiveOutages() bool {
 	before := len(d.failed)
-	for member, err := range d.failed {
-		if Denials(err) == 0 && !errors.Is(err, errTooSlow) {
-			delete(d.failed, member)
-		}
-	}
+	maps.DeleteFunc(d.failed, func(_ *Link, err error) bool { return Denials(err) == 0 && !errors.Is(err, errTooSlow) })
 	return len(d.failed) < before
 }
 
@@ -175,11 +172,7 @@ func (d *downloading) recallAbsent(sending *Link) (recalled bool) {
 }
 
 func (d *downloading) failure() error {
-	errs := []error{errors.New("no member gave it")}
-	for _, err := range d.failed {
-		errs = append(errs, err)
-	}
-	return errors.Join(errs...)
+	return errors.Join(slices.AppendSeq([]error{errors.New("no member gave it")}, maps.Values(d.failed))...)
 }
 
 // from takes the rest from one member, for as long as that does well.

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
@@ -30,9 +31,7 @@ type Outlook struct {
 // class's expected share of the records, and is nil if nothing is known of that.
 func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlook {
 	sample := uint64(spec.ProofSample)
-	if records == 0 {
-		records = manyRecords
-	}
+	records = cmp.Or(records, manyRecords)
 	switch {
 	case spec.Inference == wire.Inference_INFERENCE_OFF:
 		return Outlook{Misreported: 1, Words: "Inference is not proved, so a hospital could report any counts that are possible."}

@@ -23,9 +23,9 @@ var (
 func halfMoved(t *testing.T) (*Archive, *Store) {
 	a, s := NewArchive(filepath.Join(t.TempDir(), "own")), open(t, t.TempDir())
 	a.sync = func(*os.File) error { return nil }
-	must(t, s.Put(earlier...))
+	must(t, putAll(s, earlier...))
 	must(t, moveAll(t, a, s))
-	must(t, s.Put(later...))
+	must(t, putAll(s, later...))
 	return a, s
 }
 
@@ -157,7 +157,7 @@ func TestADamagedVolumeGivesNoWrongBlobAndIsMended(t *testing.T) {
 				t.Fatalf("damage at byte %d of %d cost %d blobs", at, len(damaged), len(lost))
 			}
 			if at%16 == 0 {
-				must(t, s.Put(lost...))
+				must(t, putAll(s, lost...))
 				must(t, moveAll(t, a, s))
 				expectMoved(t, a, s, both)
 			}
@@ -168,7 +168,7 @@ func TestADamagedVolumeGivesNoWrongBlobAndIsMended(t *testing.T) {
 func TestABlobThatComesDuringAMoveIsKept(t *testing.T) {
 	a, s := halfMoved(t)
 	late := items(packB, []byte("late"))
-	a.rename = func(from, to string) error { return errors.Join(s.Put(late...), os.Rename(from, to)) }
+	a.rename = func(from, to string) error { return errors.Join(putAll(s, late...), os.Rename(from, to)) }
 	must(t, moveAll(t, a, s))
 	expectSomewhere(t, a, s, slices.Concat(both, late))
 
@@ -184,7 +184,7 @@ func TestABlobThatComesDuringAMoveIsKept(t *testing.T) {
 	})
 	for i := range 200 {
 		late = append(late, Item{packB, []byte{byte(i)}})
-		must(t, s.Put(late[len(late)-1]))
+		must(t, putAll(s, late[len(late)-1]))
 	}
 	mover.Wait()
 	expectSomewhere(t, a, s, late)

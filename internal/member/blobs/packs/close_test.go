@@ -18,13 +18,13 @@ func TestNoWriteOutlivesItsStore(t *testing.T) {
 	}
 	go func() {
 		defer close(ended)
-		_ = old.Put(Item{packA, []byte("slow")})
+		_ = old.Put(packA, []byte("slow"))
 	}()
 	<-writing
 	must(t, old.Close())
 
 	s := open(t, dir)
-	must(t, s.Put(Item{packA, kept}))
+	must(t, s.Put(packA, kept))
 	<-ended
 	expect(t, s, packA, kept, []byte("slow"))
 }

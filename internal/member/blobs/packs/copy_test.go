@@ -21,7 +21,7 @@ func TestCopyGivesWhatWasPutWhereverAnEscapeFalls(t *testing.T) {
 	}
 	for i, blob := range blobs {
 		var copied bytes.Buffer
-		putErr := s.Put(Item{Data: blob})
+		putErr := s.Put(Hash{}, blob)
 		size, checkErr := s.Check(Hash{}, sha256.Sum256(blob))
 		if err := errors.Join(putErr, checkErr, s.Copy(&copied, Hash{}, sha256.Sum256(blob))); err != nil || size != len(blob) || !bytes.Equal(copied.Bytes(), blob) {
 			t.Errorf("blob %d of %d bytes came back with %d, and a size of %d: %v", i, len(blob), copied.Len(), size, err)

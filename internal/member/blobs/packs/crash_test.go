@@ -87,7 +87,7 @@ func TestEveryCrashPoint(t *testing.T) {
 			d := attach(s, point, lands)
 			var confirmed []Item
 			for _, put := range puts {
-				err := s.Put(put...)
+				err := putAll(s, put...)
 				failed = d.left < 0
 				if failed != errors.Is(err, ErrFailed) || failed != errors.Is(err, syscall.ENOSPC) {
 					t.Fatalf("point %d: the disk failed: %v, but Put gave %v", point, failed, err)
@@ -104,7 +104,7 @@ func TestEveryCrashPoint(t *testing.T) {
 					}
 				}
 				for _, put := range puts {
-					must(t, restarted.Put(put...))
+					must(t, putAll(restarted, put...))
 				}
 				expect(t, restarted, packA, awkward...)
 				expect(t, restarted, packB, awkward[:2]...)
@@ -129,7 +129,7 @@ func TestAnAppendedBlobIsSyncedOnlyWhenItIsReported(t *testing.T) {
 func TestFoundBlobIsSyncedBeforeItIsReported(t *testing.T) {
 	blob := awkward[0]
 	for name, report := range map[string]func(*Store) error{
-		"Put":  func(s *Store) error { return s.Put(Item{packA, blob}) },
+		"Put":  func(s *Store) error { return s.Put(packA, blob) },
 		"Get":  func(s *Store) error { _, err := s.Get(packA, sha256.Sum256(blob)); return err },
 		"List": func(s *Store) error { _, err := s.List(packA); return err },
 	} {
@@ -145,9 +145,9 @@ func TestFoundBlobIsSyncedBeforeItIsReported(t *testing.T) {
 
 func TestBlobWhoseSyncFailedIsNotFoundLater(t *testing.T) {
 	s := open(t, t.TempDir())
-	must(t, s.Put(Item{packA, awkward[0]}))
+	must(t, s.Put(packA, awkward[0]))
 	s.sync = func(*os.File) error { return syscall.EIO }
-	if err := s.Put(Item{packA, awkward[1]}); !errors.Is(err, ErrFailed) {
+	if err := s.Put(packA, awkward[1]); !errors.Is(err, ErrFailed) {
 		t.Fatal(err)
 	}
 	expect(t, open(t, s.dir.Name()), packA, awkward[0])

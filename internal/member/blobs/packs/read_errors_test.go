@@ -21,7 +21,7 @@ func failReads(t *testing.T, s *Store, id Hash) {
 // The bytes on the disk are sound, and a read fails for a moment, as it may on a network disk or after a reset of the controller.
 func TestAMoveDeletesNoBlobThatItCouldNotRead(t *testing.T) {
 	a, s, blob := NewArchive(filepath.Join(t.TempDir(), "own")), open(t, t.TempDir()), []byte("a report")
-	must(t, s.Put(Item{packA, blob}))
+	must(t, s.Put(packA, blob))
 	failReads(t, s, packA)
 	err := a.Move(t.Context(), testVolume, s, []Hash{packA})
 

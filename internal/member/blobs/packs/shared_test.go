@@ -42,7 +42,7 @@ func storeWith(t *testing.T, items []Item) (s *Store, file []byte) {
 		var err error
 		s, err = Open(dir)
 		if err == nil && file == nil {
-			err = s.Put(items...)
+			err = putAll(s, items...)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -104,7 +104,7 @@ func TestNoDamageToWhatReportsShareGivesAWrongOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	before, _ := s.List(Hash{1})
-	err := s.Put(items...)
+	err := putAll(s, items...)
 	if after, _ := s.List(Hash{1}); err != nil || len(before) != 0 || len(after) != len(items) {
 		t.Errorf("%d reports were left, and %d after they were put again: %v", len(before), len(after), err)
 	}

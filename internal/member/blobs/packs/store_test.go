@@ -33,6 +33,24 @@ func open(t *testing.T, dir string) *Store {
 	return s
 }
 
+// An Item is a blob and the pack that it belongs in.
+type Item struct {
+	Pack Hash
+	Data []byte
+}
+
+// putAll makes one call for each run of items in a pack, and goes on after a failure.
+func putAll(s *Store, items ...Item) (err error) {
+	for len(items) > 0 {
+		pack, blobs := items[0].Pack, [][]byte(nil)
+		for len(items) > 0 && items[0].Pack == pack {
+			blobs, items = append(blobs, items[0].Data), items[1:]
+		}
+		err = errors.Join(err, s.Put(pack, blobs...))
+	}
+	return err
+}
+
 func items(pack Hash, blobs ...[]byte) (items []Item) {
 	for _, blob := range blobs {
 		items = append(items, Item{pack, blob})
@@ -80,7 +98,7 @@ func TestOneCopyAcrossRestarts(t *testing.T) {
 	for range 2 {
 		s, err := Open(dir)
 		must(t, err)
-		must(t, s.Put(items(packA, slices.Concat(blobs, blobs)...)...))
+		must(t, s.Put(packA, slices.Concat(blobs, blobs)...))
 		expect(t, s, packA, blobs...)
 		expect(t, s, packB)
 		if _, err := s.Get(packB, sha256.Sum256(blobs[0])); !errors.Is(err, ErrMissing) {
@@ -90,7 +108,7 @@ func TestOneCopyAcrossRestarts(t *testing.T) {
 			t.Error("the pack is not one frame for each blob")
 		}
 		must(t, s.Close())
-		if s.Put(Item{packB, nil}) == nil {
+		if s.Put(packB, nil) == nil {
 			t.Error("a closed store took a blob")
 		}
 	}
@@ -115,7 +133,7 @@ func TestDamageAtEveryOffset(t *testing.T) {
 			for _, whileOpen := range []bool{false, true} {
 				must(t, s.Remove(packA))
 				if whileOpen {
-					must(t, s.Put(items(packA, awkward...)...))
+					must(t, s.Put(packA, awkward...))
 				}
 				must(t, os.WriteFile(s.path(packA), c.stored, 0o600))
 				expect(t, s, packA, c.intact...)
@@ -123,7 +141,7 @@ func TestDamageAtEveryOffset(t *testing.T) {
 					t.Fatalf("offset %d: %v", offset, err)
 				}
 
-				must(t, s.Put(items(packA, awkward...)...))
+				must(t, s.Put(packA, awkward...))
 				expect(t, s, packA, awkward...)
 				repaired := fileOf(t, s, packA)
 				if frames, err := scan(bytes.NewReader(repaired), int64(len(repaired))); len(frames) != len(awkward) {
@@ -136,7 +154,7 @@ func TestDamageAtEveryOffset(t *testing.T) {
 
 func TestDeletedPackIsNoticed(t *testing.T) {
 	s := open(t, t.TempDir())
-	must(t, s.Put(Item{packA, awkward[0]}))
+	must(t, s.Put(packA, awkward[0]))
 	must(t, os.Remove(s.path(packA)))
 	expect(t, s, packA)
 
@@ -146,7 +164,7 @@ func TestDeletedPackIsNoticed(t *testing.T) {
 		once.Do(func() { err = os.Remove(s.path(packA)) })
 		return err
 	}
-	must(t, s.Put(Item{packA, awkward[1]}))
+	must(t, s.Put(packA, awkward[1]))
 	expect(t, open(t, s.dir.Name()), packA, awkward[1])
 }
 
@@ -165,13 +183,13 @@ func TestCallersShareSyncsAndPacksDoNotWait(t *testing.T) {
 		const callers = 20
 		for i := range byte(callers) {
 			go func() {
-				if s.Put(Item{packA, []byte{i}}) == nil {
+				if s.Put(packA, []byte{i}) == nil {
 					done.Add(1)
 				}
 			}()
 			synctest.Wait()
 		}
-		must(t, s.Put(Item{packB, awkward[0]}))
+		must(t, s.Put(packB, awkward[0]))
 		for _, want := range []int32{1, callers} {
 			gate <- struct{}{}
 			synctest.Wait()
@@ -190,7 +208,7 @@ func TestManyPacksAtOnce(t *testing.T) {
 	for w := range writers {
 		group.Go(func() {
 			for i := range packs {
-				err := s.Put(Item{Hash{0, byte(i)}, fmt.Append(nil, w)}, Item{Hash{0, byte(i)}, nil}, Item{packA, nil})
+				err := putAll(s, Item{Hash{0, byte(i)}, fmt.Append(nil, w)}, Item{Hash{0, byte(i)}, nil}, Item{packA, nil})
 				if w == 0 && i%16 == 0 {
 					err = errors.Join(err, s.Remove(packA))
 				}

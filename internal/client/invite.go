@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -42,10 +43,7 @@ func (c *Client) inviteInLists(ctx context.Context, challenge string, teams []*w
 
 func (c *Client) inviteAll(ctx context.Context, challenge string, teams []*wire.Card) error {
 	entry := &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: teams[0], MoreTeams: teams[1:]}}}
-	query := new(wire.TeamsQuery)
-	for _, team := range teams {
-		query.Keys = append(query.Keys, team.Key)
-	}
+	query := &wire.TeamsQuery{Keys: lists.Map(teams, (*wire.Card).GetKey)}
 	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Teams{Teams: query}}, func(v *ledger.View) bool {
 		return !slices.ContainsFunc(teams, func(team *wire.Card) bool { return !isInvited(v, team, challenge) })
 	})

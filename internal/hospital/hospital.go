@@ -32,7 +32,7 @@ type (
 //
 // It reports on what [Enrol] has enrolled. If cfg came from [ReadConfig], it sends no report that the file has come to rule out.
 func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Option) error {
-	var o options
+	var o Hooks
 	for _, apply := range with {
 		apply(&o)
 	}
@@ -60,7 +60,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	outer := ctx
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	w, err := worker.New(ctx, cfg, log, o.hooks)
+	w, err := worker.New(ctx, cfg, log, o.Hooks)
 	if err != nil {
 		return unlessEnded(outer, err)
 	}
@@ -71,7 +71,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 		log.Warn("models run without a sandbox, as the settings allow")
 	}
 
-	b := delivery.NewBroadcaster(s, cfg.WholeReports, o.request)
+	b := delivery.NewBroadcaster(s, cfg.WholeReports, o.Requests)
 	follower := duties.NewFollower(s, b, log)
 	keeper := enrolment.NewKeeper(s, m, cfg, &follower.Duties, log, fail)
 	health.Ask(keeper.IsReady)

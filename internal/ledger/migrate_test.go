@@ -119,7 +119,7 @@ func TestEveryKindOfPendingWorkEndsAfterAMigration(t *testing.T) {
 				t.Fatal("the scene has nothing pending")
 			}
 			s.Migrate()
-			if !slices.EqualFunc(was, s.lasting(), proto.Equal) || !proto.Equal(lt.Must(s.View().Base()), base) || s.At.Rules != version.Rules {
+			if !slices.EqualFunc(was, s.lasting(), proto.Equal) || !proto.Equal(state.Bases.Get(s.View().View, state.Only), base) || s.At.Rules != version.Rules {
 				t.Fatal("the migration has changed what must last, or names another base")
 			}
 			s.finish()

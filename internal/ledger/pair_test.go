@@ -73,7 +73,7 @@ func TestAPairIsNeverItsTeamsBest(t *testing.T) {
 		c.Pass(c.HospitalMotion(name))
 		enrol := c.Enrolment(name, spec.Name, 10, 0)
 		e := &wire.Enrolment{Key: c.Key(name).Public(), Commitment: enrol.Commitment, Records: 10}
-		set := lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, e, make([]int32, 10), []int{0, 1, 0, 1, 0, 1, 0, 1, 0, 1}, [32]byte{}, 1))
+		set := lt.Must(modelprover.NewTestSet(t.Context(), nil, c.Trust.ID, spec, e, make([]int32, 10), []int{0, 1, 0, 1, 0, 1, 0, 1, 0, 1}, [32]byte{}, 1))
 		enrol.FeatureCommitments = set.FeatureCommitments()
 		c.Accept(c.Entry(name, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}}))
 	}

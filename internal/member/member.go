@@ -75,7 +75,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	defer stopMonitor()
 	ticket := new(recovery.Ticket)
 	for {
-		m := &member{ticket: ticket, witness: witness, config: c, key: key, log: log, options: joined(options), health: health, replication: newReplication(log)}
+		m := &member{ticket: ticket, witness: witness, config: c, key: key, log: log, hooks: hooksOf(options), health: health, replication: newReplication(log)}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		health.Ask(func(context.Context) error { return recovery.ErrStarting })
 		health.AskWhole(m.replication.check)
@@ -106,7 +106,7 @@ type member struct {
 	config      *Config
 	key         *identity.Key
 	log         *slog.Logger
-	options     Option
+	hooks       Hooks
 	health      *monitor.Health
 	replication *replication
 	ticket      *recovery.Ticket
@@ -138,7 +138,7 @@ func (m *member) run(trust *identity.Trust) error {
 	}
 	defer db.Wait() // for handlers and decrypters, which may still be reading
 	defer db.Close()
-	m.mesh = mesh.New(m.key, m.config.Routes, m.options.interceptors)
+	m.mesh = mesh.New(m.key, m.config.Routes, m.hooks.Interceptors)
 	defer m.mesh.Close()
 	if err := m.openReplica(db, trust); err != nil {
 		return err
@@ -184,11 +184,11 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, m.offer)
 	m.submitter.Drew, m.submitter.Proposers = m.ticket.Nonces.Add, m.nextProposers
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
-	m.clock = clock.New(m.options.now, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
+	m.clock = clock.New(m.hooks.Now, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
 	committed := func(block *wire.Block, verdicts []error) {
 		m.clock.Reached(block.TimeMs)
 		m.submitter.Committed(block, verdicts)
-		m.options.ordered(block.Entries)
+		m.hooks.Ordered(block.Entries)
 	}
 	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, Latest: m.clock.Latest, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: committed, Caught: caught})
 	return err
@@ -245,7 +245,7 @@ func (m *member) connectParts() (err error) {
 	}
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
-		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: m.config.usableCores(), Calls: m.options.interceptors, Life: m.life,
+		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: m.config.usableCores(), Calls: m.hooks.Interceptors, Life: m.life,
 		PassOn: m.mesh.PassOn, Inbox: requests,
 	})
 	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })
@@ -349,7 +349,7 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		Now:    m.clock.Agreed,
 		InTime: m.replica.InTime,
 		Own:    m.tallies.BringCommitments,
-		Tamper: m.options.tamper,
+		Tamper: m.hooks.Tamper,
 
 		Precommitted: m.tallies.SendVouches,
 		BringerOf:    m.submitter.BringerOf,

@@ -46,7 +46,7 @@ func (m *member) openLedger(trust *identity.Trust) (*statedb.DB, error) {
 
 // upgrade returns nil only if the ledger needs none.
 func (m *member) upgrade(trust *identity.Trust) error {
-	peers := mesh.New(m.key, m.config.Routes, m.options.interceptors)
+	peers := mesh.New(m.key, m.config.Routes, m.hooks.Interceptors)
 	defer peers.Close()
 	u, err := recovery.OpenUpgrade(recovery.UpgradeConfig{Dir: m.config.Data, Key: m.key, Trust: trust, Witness: m.witness, Peers: peers, Ticket: m.ticket, Log: m.log})
 	if u == nil || err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -152,11 +153,8 @@ type process struct {
 }
 
 func runningOf(c *local.Consortium) *running {
-	processes := func(nodes []*local.Node) (list []process) {
-		for _, n := range nodes {
-			list = append(list, process{n.Name, n.PID(), n.Log()})
-		}
-		return list
+	processes := func(nodes []*local.Node) []process {
+		return lists.Map(nodes, func(n *local.Node) process { return process{n.Name, n.PID(), n.Log()} })
 	}
 	r := &running{Dir: c.Dir, Trust: c.TrustFile(), Organiser: c.OrganiserKey(), Members: processes(c.Members), Hospitals: processes(c.Hospitals)}
 	for _, team := range c.Teams {

@@ -95,10 +95,8 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 			return nil, err
 		}
 	}
-	info.Approvers, info.Amended = cli.OrEmpty(admitted.Approvers), []time.Time{}
-	for _, at := range admitted.Amended {
-		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
-	}
+	info.Approvers = cli.OrEmpty(admitted.Approvers)
+	info.Amended = lists.Map(admitted.Amended, func(at *wire.Moment) time.Time { return time.UnixMilli(at.TimeMs).UTC() })
 	suspension, err := view.Suspension(name)
 	if err != nil {
 		return nil, err

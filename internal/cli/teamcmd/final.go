@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -139,18 +140,12 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	}
 	info := &finalInfo{
 		Challenge: challenge, Phase: ledger.PhaseOf(final.Challenge), Published: final.Published, Closes: time.UnixMilli(final.Challenge.Spec.ClosesMs).UTC(),
-		Hospitals: []string{}, Cohort: []string{}, Finalists: []finalist{}, Centred: score.DescribeRound(final.Round),
+		Centred:   score.DescribeRound(final.Round),
 		Shortlist: final.Challenge.Spec.FinalShortlist, AwaitsShortlist: ledger.AwaitsShortlist(final.Challenge, final.Final),
 	}
-	for _, seat := range final.Panel.Seats {
-		info.Hospitals = append(info.Hospitals, seat.Hospital)
-	}
-	for _, seat := range final.Cohort {
-		info.Cohort = append(info.Cohort, info.Hospitals[seat])
-	}
-	for _, team := range final.Teams {
-		info.Finalists = append(info.Finalists, finalist{Team: team})
-	}
+	info.Hospitals = lists.Map(final.Panel.Seats, (*wire.Seat).GetHospital)
+	info.Cohort = lists.Pick(info.Hospitals, final.Cohort)
+	info.Finalists = lists.Map(final.Teams, func(team string) finalist { return finalist{Team: team} })
 	if err := info.readFinalists(ctx, c, final.Tallies); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	longwork "github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
@@ -77,10 +78,7 @@ func (a *auditor) insist(ctx context.Context, limit client.Limit, check func(con
 
 func (a *auditor) scores(ctx context.Context) Check {
 	published := slices.DeleteFunc(a.record.inOrder(), func(t *wire.Tally) bool { return t.Result == nil || t.Job != nil })
-	reports := 0
-	for _, t := range published {
-		reports += len(t.Seal.GetReports())
-	}
+	reports := lists.SumOf(published, func(t *wire.Tally) int { return len(t.Seal.GetReports()) })
 	c := Check{Name: "scores", Claim: fmt.Sprintf(
 		"each of %d scores is exactly the plaintext of its cohort's sum: all %d reports and every share were checked, as in a receipt", len(published), reports)}
 	c.Claim += a.inferenceClaim(published)

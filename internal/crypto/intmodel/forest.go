@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // A forest is a layer of trees, in the form that the evaluator reads. Its sums are
@@ -39,10 +40,7 @@ type forestScratch struct {
 func keyOf(value int32) uint32 { return uint32(value + MaxTreeValue + 1) }
 
 func newForest(l *Layer) *forest {
-	f := &forest{width: walk.RowWidth(len(l.Units))}
-	for _, u := range l.Units {
-		f.biases = append(f.biases, int32(u.Bias))
-	}
+	f := &forest{width: walk.RowWidth(len(l.Units)), biases: lists.Map(l.Units, func(u Unit) int32 { return int32(u.Bias) })}
 	columns := map[int32]int{}
 	for _, tree := range l.Trees {
 		b, next, leaves := walk.NewBuilder(len(tree.Nodes)), 0, 0

@@ -4,6 +4,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Challenges holds what prover and verifier both derive from the transcript.
@@ -51,11 +52,7 @@ func FirstChallenges(key *Key, s *Statement, l *Layout, ciphertexts, commitments
 }
 
 func (s *Statement) constraintWords() []uint64 {
-	size := 0
-	for _, c := range s.Constraints {
-		size += 2 + 2*len(c.Terms)
-	}
-	words := make([]uint64, 0, size)
+	words := make([]uint64, 0, lists.SumOf(s.Constraints, func(c Constraint) int { return 2 + 2*len(c.Terms) }))
 	for _, c := range s.Constraints {
 		words = append(words, uint64(c.Total), uint64(len(c.Terms)))
 		for _, term := range c.Terms {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Layout places the counts in rows. Every row has the same slots, and a slot
@@ -86,10 +87,7 @@ func classify(bounds []uint64) []class {
 // bestRows returns the least number of rows with the lowest cost, if a column costs 1.
 func bestRows(classes []class, rowCost int) int {
 	columns := func(rows int) (n int) {
-		for _, c := range classes {
-			n += (len(c.members) + rows - 1) / rows * bits.Len64(c.bound)
-		}
-		return n
+		return lists.SumOf(classes, func(c class) int { return (len(c.members) + rows - 1) / rows * bits.Len64(c.bound) })
 	}
 	fewestColumns := columns(MaxCiphertexts)
 	best, bestCost := 0, math.MaxInt

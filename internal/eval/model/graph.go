@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // The versions that the pinned ONNX Runtime loads and that the operators' rules
@@ -57,23 +58,16 @@ type graph struct {
 	scratchBytes []int64
 }
 
-func emptyGraph() *graph {
-	return &graph{
+// newGraph checks a model's container and initialisers. It returns false if nothing more can be checked.
+func newGraph(source *onnx.Model) (*graph, bool) {
+	g := &graph{
 		values: map[string]value{}, zipMaps: map[string]string{}, runnable: &onnx.Graph{Name: "admitted"},
 		stored: map[string]bool{}, placings: map[string]placing{}, hidden: map[string]bool{}, taken: map[string]bool{},
 		makers: map[string]*onnx.Node{},
 	}
-}
-
-// newGraph checks a model's container and initialisers. It returns false if nothing more can be checked.
-func newGraph(source *onnx.Model) (*graph, bool) {
-	g := emptyGraph()
 	checkContainer(source, &g.found)
 	g.opsets = readOpsets(source.OpsetImport, &g.found)
-	results := 0
-	for _, n := range source.Graph.Node {
-		results += max(len(n.Output), 1)
-	}
+	results := lists.SumOf(source.Graph.Node, func(n *onnx.Node) int { return max(len(n.Output), 1) })
 	if len(source.Graph.Initializer) > maxConstants || results > maxResults || len(source.Graph.Input)+len(source.Graph.Output) > 2*maxConstants {
 		g.found.add(errTooFine)
 		return g, false

@@ -88,10 +88,9 @@ func (f *Fault) String() string {
 	if len(f.Rows) == 1 && f.Rows[0][0] == f.Rows[0][1] {
 		return f.first().Error()
 	}
-	var runs []string
-	for _, run := range f.Rows {
-		runs = append(runs, strings.Join(slices.Compact([]string{strconv.Itoa(run[0]), strconv.Itoa(run[1])}), "-"))
-	}
+	runs := lists.Map(f.Rows, func(run [2]int) string {
+		return strings.Join(slices.Compact([]string{strconv.Itoa(run[0]), strconv.Itoa(run[1])}), "-")
+	})
 	if f.Unlisted > 0 {
 		runs = append(runs, fmt.Sprintf("and %d more", f.Unlisted))
 	}

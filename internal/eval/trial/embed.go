@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/model/readout"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,10 +33,9 @@ func (on Machine) Embed(ctx context.Context, e *wire.Encoder, m *model.Model, se
 		if squares == 0 || slices.ContainsFunc(vector, func(p readout.Prediction) bool { return p.Failed || math.Abs(p.Risk) == math.MaxFloat32 }) {
 			return nil, fmt.Errorf("the encoder gives no usable embedding for record %d", len(embedded.Rows)+1)
 		}
-		row := make([]float32, len(vector))
-		for i, value := range vector {
-			row[i] = float32(math.RoundToEven(value.Risk/math.Sqrt(squares)*steps) / steps)
-		}
+		row := lists.Map(vector, func(value readout.Prediction) float32 {
+			return float32(math.RoundToEven(value.Risk/math.Sqrt(squares)*steps) / steps)
+		})
 		embedded.Rows = append(embedded.Rows, row)
 	}
 	return embedded, nil

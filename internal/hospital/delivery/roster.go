@@ -54,7 +54,8 @@ func (b *Broadcaster) followMembers() {
 			next.routes = append(next.routes, before.routeTo(m))
 			continue
 		}
-		next.routes = append(next.routes, newRoute(b.sending, func(ctx context.Context) (stream, error) { return b.open(ctx, m) }))
+		open := func(ctx context.Context) (stream, error) { return b.open(ctx, m) }
+		next.routes = append(next.routes, &route{open: open, sending: b.sending, wake: make(chan struct{}, 1), sent: map[uint64]parcel{}})
 	}
 	if !b.whole {
 		next.code = fragments.CodeFor(len(next.members))

@@ -87,11 +87,8 @@ func (a agreement) fields() (l lines) {
 			"Run it on each patient apart from the others: the privacy budget does not hold if one patient can change another's risk.", form.DescribeExternal(m))
 	}
 	l.add("Their answers are compared with: %s.", quoted(target.Columns(a.terms.Targets)))
-	var groupings []string
-	for _, g := range a.terms.Groupings {
-		groupings = append(groupings, g.Column)
-	}
-	l.addIf(groupings != nil && a.isScored(), "Scores are also given for subgroups, by: %s.", quoted(groupings))
+	groupings := lists.Map(a.terms.Groupings, (*wire.Grouping).GetColumn)
+	l.addIf(len(groupings) > 0 && a.isScored(), "Scores are also given for subgroups, by: %s.", quoted(groupings))
 	l.add("Patients' ids, in the column %q, only keep each patient to one set, and let one withdraw. No model is given them.", cmp.Or(a.sets[0].Limits.IDColumn, records.IDColumn))
 	return l
 }

@@ -301,7 +301,7 @@ func (l Loader) putOnScales(ctx context.Context, s *Set) ([]float32, error) {
 	defer s.Read()()
 	e := &wire.Enrolment{Key: l.key.Public(), Commitment: s.Commitment, Records: uint64(s.Records.Len())}
 	packs := &packFile{set: s, discards: l.enrolling, file: &tableFile{folder: l.scratch}}
-	s.Integers, err = modelprover.NewTestSetIn(ctx, packs, l.consortium, s.Spec, e, integers, s.kinds, l.key.Derive("feature seed", l.consortium, []byte(s.panel)), l.cores)
+	s.Integers, err = modelprover.NewTestSet(ctx, packs, l.consortium, s.Spec, e, integers, s.kinds, l.key.Derive("feature seed", l.consortium, []byte(s.panel)), l.cores)
 	if err != nil {
 		return nil, err
 	}

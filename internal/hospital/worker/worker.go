@@ -50,10 +50,11 @@ type Worker struct {
 
 // Hooks let a test make a worker misbehave. Each may be nil.
 type Hooks struct {
-	Cost    func(*model.Model)
-	Falsify Falsifier
-	Noise   func(form *form.Form, noise []uint64)
-	Pace    func(slot time.Duration) (length, delay time.Duration)
+	Cost    func(*model.Model)                    // alters the costs of each model that is to run in the sandbox
+	Falsify Falsifier                             // says which of a proved model's results the hospital lies about
+	Noise   func(form *form.Form, noise []uint64) // alters the noise that has been drawn for a report
+	// Pace changes the time slot of each step of an ordinary proof, and adds a delay to the work in it.
+	Pace func(slot time.Duration) (length, delay time.Duration)
 	// OutboxBytes, unless it is 0, replaces the bound on reports that the ledger has yet to count.
 	OutboxBytes int
 }

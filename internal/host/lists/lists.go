@@ -64,6 +64,14 @@ func Sum[N Number](numbers []N) (sum N) {
 	return sum
 }
 
+// SumOf adds up what f gives for each item, in the same way.
+func SumOf[T any, N Number](items []T, f func(T) N) (sum N) {
+	for _, item := range items {
+		sum += f(item)
+	}
+	return sum
+}
+
 // UpTo returns the integers from 0 to below n.
 func UpTo[N Number](n int) []N {
 	integers := make([]N, n)

@@ -16,6 +16,7 @@ func TestEachKeepsTheOrder(t *testing.T) {
 		"Filter":  slices.Equal(Filter(numbers, isOdd), []int{7, 9}) && Filter(numbers[:1], isOdd) == nil,
 		"Count":   Count(numbers[:3], isOdd) == 1,
 		"Sum":     Sum(numbers) == 22 && Sum([]float64{1e20, -1e20, 1}) == 1,
+		"SumOf":   SumOf([]string{"a", "bcd"}, func(s string) int { return len(s) }) == 4,
 		"UpTo":    slices.Equal(UpTo[int64](3), []int64{0, 1, 2}),
 	} {
 		if !holds {

@@ -28,20 +28,20 @@ func TestNoReportLeavesBeforeItsHospitalsWitnessKnowsOfTheTally(t *testing.T) {
 		witnessed atomic.Uint64
 		running   sync.WaitGroup
 	)
-	watch := hospital.WithRequests(func(_ context.Context, _ int, request *wire.Request) (*wire.Request, error) {
+	watch := func(_ context.Context, _ int, request *wire.Request) (*wire.Request, error) {
 		if report := request.GetReport(); report != nil {
 			if _, again := firstSeen.LoadOrStore(string(wire.Hash(report)), true); !again {
 				witnessed.Store(history.WitnessedHeight(witness))
 			}
 		}
 		return request, nil
-	})
+	}
 	ctx, stop := context.WithCancel(c.ctx)
 	defer running.Wait()
 	defer stop()
 	cfg.WholeReports = new(true)
 	running.Go(func() {
-		if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), watch); err != nil {
+		if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), func(hooks *hospital.Hooks) { hooks.Requests = watch }); err != nil {
 			t.Error(err)
 		}
 	})

@@ -124,18 +124,18 @@ func (c *cluster) holdReports() (held *atomic.Int64, letGo, stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	holding, letGo := context.WithCancel(ctx)
 	held = new(atomic.Int64)
-	hold := hospital.WithRequests(func(_ context.Context, _ int, request *wire.Request) (*wire.Request, error) {
+	hold := func(_ context.Context, _ int, request *wire.Request) (*wire.Request, error) {
 		if request.GetReport() != nil {
 			held.Add(1)
 			<-holding.Done()
 		}
 		return request, nil
-	})
+	}
 	for _, n := range c.Hospitals {
 		n.Kill()
 		cfg := lt.Must(settings.ReadConfig(n.Config()))
 		running.Go(func() {
-			if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), hold, hospital.WithOutbox(1<<30)); err != nil {
+			if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), func(hooks *hospital.Hooks) { hooks.Requests, hooks.OutboxBytes = hold, 1<<30 }); err != nil {
 				c.t.Error(err)
 			}
 		})

@@ -228,14 +228,14 @@ func TestNoiseIsDrawnOnceThroughLostDisksLiesAndAChangeOfMembers(t *testing.T) {
 		noises := make(chan []uint64, 1)
 		ctx, stop := context.WithCancel(c.ctx)
 		defer stop()
-		note := hospital.WithNoise(func(_ *form.Form, noise []uint64) {
+		note := func(_ *form.Form, noise []uint64) {
 			if len(noises) == 0 {
 				noises <- slices.Clone(noise)
 			}
 			stop()
-		})
-		withhold := hospital.WithRequests(func(context.Context, int, *wire.Request) (*wire.Request, error) { return nil, errors.New("withheld") })
-		ok(t, hospital.Run(ctx, lt.Must(settings.ReadConfig(victim.Config())), slog.New(slog.DiscardHandler), note, withhold))
+		}
+		withhold := func(context.Context, int, *wire.Request) (*wire.Request, error) { return nil, errors.New("withheld") }
+		ok(t, hospital.Run(ctx, lt.Must(settings.ReadConfig(victim.Config())), slog.New(slog.DiscardHandler), func(hooks *hospital.Hooks) { hooks.Noise, hooks.Requests = note, withhold }))
 		return <-noises
 	}
 	victim.Kill()

@@ -148,7 +148,7 @@ func (c *cluster) wipeAndJoinWithoutEvidence(n *local.Node) {
 	ctx, stop := context.WithCancel(c.ctx)
 	defer stop()
 	stopped := make(chan error, 1)
-	go func() { stopped <- member.Run(ctx, cfg, slog.New(slog.DiscardHandler), member.WithInterceptors(hang)) }()
+	go func() { stopped <- member.Run(ctx, cfg, slog.New(slog.DiscardHandler), intercepted(hang)) }()
 	c.await(func() error {
 		if !original.Is(n.Data()) {
 			return errors.New("it has not joined")

@@ -127,7 +127,9 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 		return err
 	}
 	member.FitProcess(cfg)
-	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now), member.WithTampering(newDerailer(l).change), member.WithOrdered(rogue.echoOrdered))
+	return member.Run(ctx, cfg, log, func(hooks *member.Hooks) {
+		*hooks = member.Hooks{Interceptors: interceptors, Now: l.now, Tamper: newDerailer(l).change, Ordered: rogue.echoOrdered}
+	})
 }
 
 // RunHospital is [hospital.Run] on a settings file.
@@ -146,7 +148,9 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithFalseResults(h.falsify), hospital.WithCosts(h.underrate), hospital.WithNoise(h.skew), hospital.WithPace(h.pace))
+	return hospital.Run(ctx, cfg, log, func(hooks *hospital.Hooks) {
+		hooks.Requests, hooks.Falsify, hooks.Cost, hooks.Noise, hooks.Pace = h.change, h.falsify, h.underrate, h.skew, h.pace
+	})
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

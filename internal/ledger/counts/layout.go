@@ -31,6 +31,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -263,11 +264,8 @@ func (l Layout) part() (counts int) {
 }
 
 // rows returns how many rows the tables have together.
-func (l Layout) rows() (rows int) {
-	for _, table := range l.Tables {
-		rows += table.Rows
-	}
-	return rows
+func (l Layout) rows() int {
+	return lists.SumOf(l.Tables, func(table target.Table) int { return table.Rows })
 }
 
 func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.BeforeLanes() - l.AfterLanes() }

@@ -40,11 +40,8 @@ func (l Layout) Noised() int {
 	return l.noisedInPart()*(1+l.Subgroups()) + len(l.Sums())
 }
 
-func (l Layout) noisedInPart() (counts int) {
-	for _, table := range l.shown() {
-		counts += table.noised
-	}
-	return counts
+func (l Layout) noisedInPart() int {
+	return lists.SumOf(l.shown(), func(table section) int { return table.noised })
 }
 
 // NoisedPlaces returns the places in a report of the counts that get noise, or nil if none does.

@@ -2,6 +2,7 @@ package counts
 
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -22,11 +23,8 @@ func totalsOf(t target.Table) int {
 }
 
 // TotalsInPart returns how many totals the regions have together, which is how many integers each record has.
-func (l Layout) TotalsInPart() (totals int) {
-	for _, t := range l.Tables {
-		totals += totalsOf(t)
-	}
-	return totals
+func (l Layout) TotalsInPart() int {
+	return lists.SumOf(l.Tables, totalsOf)
 }
 
 // mostSteps returns the most that a record adds to any count of the tables.

@@ -33,11 +33,7 @@ func valuesIn(shape []uint32) int {
 
 // bundleWidth returns the most values that a patient can have.
 func bundleWidth(spec *wire.ChallengeSpec) int {
-	values := len(spec.Features)
-	for _, in := range spec.Inputs {
-		values += valuesIn(in.GetShape())
-	}
-	return values
+	return len(spec.Features) + lists.SumOf(spec.Inputs, func(in *wire.Input) int { return valuesIn(in.GetShape()) })
 }
 
 // CheckBundles says what is wrong with the inputs and the masks of a challenge whose targets are otherwise sound. No records can be read by them until it passes.

@@ -94,10 +94,7 @@ const (
 
 // StepProof returns what is due on a step. Its cost includes running the finalists' models again, since a hospital keeps no bins.
 func StepProof(finalists []*wire.Tally) *wire.ProofDue {
-	var cost uint64
-	for _, finalist := range finalists {
-		cost += costOfPlace + uint64(finalist.Proof.GetRunCost())
-	}
+	cost := lists.SumOf(finalists, func(finalist *wire.Tally) uint64 { return costOfPlace + uint64(finalist.Proof.GetRunCost()) })
 	return &wire.ProofDue{Cost: uint32(min(cost, math.MaxUint32)), MostRecords: mostStepPlaces / uint32(len(finalists)), Version: version.IntegerModels.Newest()}
 }
 

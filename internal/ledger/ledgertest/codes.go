@@ -1,13 +1,14 @@
 package ledgertest
 
-import "github.com/tallyboard/tallyboard/internal/protocol/wire"
+import (
+	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
 
 // IssueCodes returns the step that issues the keys with these names as invitation codes.
 func (c *Consortium) IssueCodes(challenge string, expiresMs int64, codes ...string) *wire.Entry {
 	issue := &wire.IssueCodes{Challenge: challenge, ExpiresMs: expiresMs, TrustFile: wire.Encode(c.Trust.Genesis)}
-	for _, code := range codes {
-		issue.Keys = append(issue.Keys, c.Key(code).Public())
-	}
+	issue.Keys = lists.Map(codes, func(code string) []byte { return c.Key(code).Public() })
 	return &wire.Entry{Step: &wire.Entry_IssueCodes{IssueCodes: issue}}
 }
 

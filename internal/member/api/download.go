@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -108,11 +109,7 @@ func (d *Download) Memory() int { return min(d.inMemory()+d.spooled, mostCharged
 // inMemory is what a call is charged. Its scratch file has a pool of its own: see [account.holdScratch].
 func (d *Download) inMemory() int {
 	const eachPart = 256 // with its place in the index of an open pack
-	total := 2 * packs.CopyBytes
-	for _, p := range d.parts {
-		total += eachPart + len(p.encoded)
-	}
-	return min(total, mostCharged)
+	return min(2*packs.CopyBytes+lists.SumOf(d.parts, func(p part) int { return eachPart + len(p.encoded) }), mostCharged)
 }
 
 // Send writes all of it. After an error, what was written must not pass for the whole.

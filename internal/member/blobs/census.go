@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -54,10 +55,7 @@ func (k *Keeper) Count(ctx context.Context) (c Census, _ *wire.Gaps, _ error) {
 
 // Recheck reads the blobs again that a census has missed, and fetches those that are damaged. The repair loop goes on with any that do not come.
 func (k *Keeper) Recheck(ctx context.Context, gaps *wire.Gaps) {
-	var wants []want
-	for _, number := range gaps.Tallies {
-		wants = append(wants, want{tally: number})
-	}
+	wants := lists.Map(gaps.Tallies, func(number uint64) want { return want{tally: number} })
 	for _, number := range gaps.Lies {
 		wants = append(wants, want{lie: number})
 	}

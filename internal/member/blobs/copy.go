@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -83,11 +84,7 @@ func (c *Copy) Pass(ctx context.Context) (held, missing int, _ error) {
 		return 0, 0, err
 	}
 	wants, c.doubts = slices.DeleteFunc(wants, func(w want) bool { return c.held[w] }), map[error]bool{}
-	for _, w := range wants {
-		if w.offer == nil {
-			missing++
-		}
-	}
+	missing = lists.Count(wants, func(w want) bool { return w.offer == nil })
 	lacked := missing
 	c.keeper.satisfyAll(ctx, wants, fetchedAtOnce, func(w want, final bool, err error) {
 		c.mu.Lock()

@@ -59,10 +59,7 @@ func (p *Peers) Send(_ uint32, message *wire.GossipMessage) { p.Broadcast(messag
 func (p *Peers) Met() (ids []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, member := range p.met {
-		ids = append(ids, member.Id)
-	}
-	return ids
+	return lists.Map(p.met, (*wire.Member).GetId)
 }
 
 // Sources returns the peers that are on a roster.

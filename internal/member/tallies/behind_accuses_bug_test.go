@@ -41,7 +41,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	}
 	enrol := c.Enrolment("h0", spec.Name, records, 0)
 	enrolment := &wire.Enrolment{Key: c.Key("h0").Public(), Commitment: enrol.Commitment, Records: records}
-	set := lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, enrolment, features, kinds, [32]byte{1}, 1))
+	set := lt.Must(modelprover.NewTestSet(t.Context(), nil, c.Trust.ID, spec, enrolment, features, kinds, [32]byte{1}, 1))
 	enrol.FeatureCommitments = set.FeatureCommitments()
 	entries := [][]byte{c.Entry("h0", &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}})}
 	for seat := uint32(1); seat < hospitals; seat++ {

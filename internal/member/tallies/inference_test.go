@@ -56,7 +56,7 @@ func stoppedProvingRig(t *testing.T) provingRig {
 		c.Pass(c.HospitalMotion(name))
 		enrol := c.Enrolment(name, spec.Name, records, 0)
 		e := &wire.Enrolment{Key: c.Key(name).Public(), Commitment: enrol.Commitment, Records: records}
-		r.sets = append(r.sets, lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, e, features, kinds, [32]byte{}, 1)))
+		r.sets = append(r.sets, lt.Must(modelprover.NewTestSet(t.Context(), nil, c.Trust.ID, spec, e, features, kinds, [32]byte{}, 1)))
 		enrol.FeatureCommitments = r.sets[seat].FeatureCommitments()
 		c.Accept(c.Entry(name, &wire.Entry{Step: &wire.Entry_Enrol{Enrol: enrol}}))
 	}

@@ -79,9 +79,7 @@ func (p *scorePage) addFigures(label string) {
 	p.Words, p.Heat, p.ByClass, p.Comparisons = wordsFor(sc, label), heatMaps(sc.Scored()), byClass(sc), comparisons(sc.Scored(), c.RankBy)
 	p.Baseline = sc.Baseline(c.RankBy)
 	p.Plots, p.FurtherPlots = plotsOf(sc.Scored())
-	for _, m := range c.headline() {
-		p.Headline = append(p.Headline, sc.Metrics.Estimate(&m))
-	}
+	p.Headline = lists.Map(c.headline(), func(m metrics.Metric) estimate { return sc.Metrics.Estimate(&m) })
 	for _, m := range c.titled(metrics.Of(c.tables)) {
 		if !m.IsNew || sc.FiguresVersion > 1 {
 			p.Estimates = append(p.Estimates, sc.Metrics.Estimate(&m))
@@ -183,9 +181,7 @@ func divisions(s *score.Score, headline []estimate) (all []division) {
 	for i, whisker := range whiskers(ranking) {
 		g := s.Subgroups[i]
 		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker, Errata: g.Errata}
-		for _, e := range headline {
-			row.Estimates = append(row.Estimates, g.Metrics.Estimate(e.Metric))
-		}
+		row.Estimates = lists.Map(headline, func(e estimate) estimate { return g.Metrics.Estimate(e.Metric) })
 		if i == 0 || g.Column != s.Subgroups[i-1].Column {
 			all = append(all, division{Column: g.Column})
 		}

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -163,11 +161,4 @@ type cacheKey struct {
 	height  uint64
 	second  int64
 	behind  bool
-}
-
-type cache = lru.Cache[cacheKey, *response]
-
-func newCache() *cache {
-	c, _ := lru.New[cacheKey, *response](cachedPages) // fails only for no room
-	return c
 }

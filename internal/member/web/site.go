@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -55,7 +57,7 @@ type Site struct {
 	mux       *http.ServeMux
 	limits    *limits
 	confirmer *confirmer
-	cache     *cache
+	cache     *lru.Cache[cacheKey, *response]
 	busy      func() *response // made once, so that turning a visitor away costs nothing
 
 	// Only the request whose turn it is touches these, but that an eviction deletes a board.
@@ -67,9 +69,10 @@ type Site struct {
 func New(name string, trust *identity.Trust, member Member, log *slog.Logger) *Site {
 	s := &Site{
 		name: name, trust: trust, member: member, log: log, started: time.Now(), mux: http.NewServeMux(),
-		limits: newLimits(), confirmer: &confirmer{confirm: member.AwaitReadIndex}, cache: newCache(),
+		limits: newLimits(), confirmer: &confirmer{confirm: member.AwaitReadIndex},
 		index: index{teams: map[string]activity{}},
 	}
+	s.cache, _ = lru.New[cacheKey, *response](cachedPages) // fails only for no room
 	s.busy = sync.OnceValue(func() *response { return s.problemPage(errBusy).unpacked() })
 	for pattern, handler := range map[string]handler{
 		"/{$}":                           s.current(s.challenges),

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
@@ -118,7 +119,8 @@ func (b *standings) hasReplaced(id string) bool {
 }
 
 func cohortOf(group board.Group, enrolled []string) *cohort {
-	return &cohort{Group: group, ID: groupID(group.Hospitals, group.Proved), Without: without(enrolled, group.Hospitals), best: bestOfEachTeam(group.Scores)}
+	best := lists.Filter(group.Scores, func(s board.Ranked) bool { return s.IsTeamsBest })
+	return &cohort{Group: group, ID: groupID(group.Hospitals, group.Proved), Without: without(enrolled, group.Hospitals), best: best}
 }
 
 func groupID(hospitals []string, proved bool) string {
@@ -134,8 +136,4 @@ func cohortID(hospitals []string) string {
 
 func without(all, some []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(name string) bool { return slices.Contains(some, name) })
-}
-
-func bestOfEachTeam(scores []board.Ranked) []board.Ranked {
-	return slices.DeleteFunc(slices.Clone(scores), func(s board.Ranked) bool { return !s.IsTeamsBest })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -150,10 +151,7 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		s.Hospitals = append(s.Hospitals, panel.Seats[seat].Hospital)
 		s.Records += panel.Seats[seat].Records
 	}
-	var enrolled uint64
-	for _, seat := range panel.Seats[:seatsAtSeal(panel, row)] {
-		enrolled += seat.Records
-	}
+	enrolled := lists.SumOf(panel.Seats[:seatsAtSeal(panel, row)], (*wire.Seat).GetRecords)
 	s.Coverage = float64(s.Records) / float64(max(enrolled, 1))
 	return s, nil
 }

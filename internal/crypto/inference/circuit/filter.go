@@ -1,5 +1,7 @@
 package circuit
 
+import "github.com/tallyboard/tallyboard/internal/host/lists"
+
 // A Filter stands for many terms of many constraints: for each window, row j on the window's
 // operands is a part of constraint First + j·Step. It changes nothing but memory and time.
 type Filter struct {
@@ -21,9 +23,6 @@ type Operand struct {
 }
 
 // FilterTerms is the part of [Circuit.Terms] that is in filters. Each row and each window counts once.
-func (c *Circuit) FilterTerms() (n int) {
-	for _, f := range c.Filters {
-		n += (len(f.Rows) + len(f.Windows)) * len(f.Rows[0])
-	}
-	return n
+func (c *Circuit) FilterTerms() int {
+	return lists.SumOf(c.Filters, func(f Filter) int { return (len(f.Rows) + len(f.Windows)) * len(f.Rows[0]) })
 }

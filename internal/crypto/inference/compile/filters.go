@@ -3,6 +3,7 @@ package compile
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // hiddenSum is [compiler.sum] for the next unit of a hidden layer. It leaves to the filters what they take, but for the constant.
@@ -24,10 +25,9 @@ func (c *compiler) addFilters(filters []intmodel.Filter, l *intmodel.Layer, firs
 		first++ // after that of its choice
 	}
 	for _, f := range filters {
-		windows := make([]circuit.Window, len(f.Windows))
-		for i, w := range f.Windows {
-			windows[i] = circuit.Window{First: first + w.First*step, Operands: w.Inputs}
-		}
+		windows := lists.Map(f.Windows, func(w intmodel.Window) circuit.Window {
+			return circuit.Window{First: first + w.First*step, Operands: w.Inputs}
+		})
 		c.Filters = append(c.Filters, circuit.Filter{Rows: f.Rows, Step: step, Windows: windows})
 	}
 }

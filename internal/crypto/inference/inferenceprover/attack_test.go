@@ -375,7 +375,7 @@ var moves = map[string]func(f *fixture, s *inference.Statement){
 		s.Model = must(inference.NewModel(f.schema, f.Model.Program, counts))
 	},
 	"another enrolment of the same records": func(f *fixture, s *inference.Statement) {
-		s.Enrolment = must(Enrol(context.Background(), f.schema, nil, f.features, f.rows, [32]byte{2}, 1)).Enrolment()
+		s.Enrolment = must(Enrol(context.Background(), nil, f.schema, nil, f.features, f.rows, [32]byte{2}, 1)).Enrolment()
 	},
 	"a record fewer": func(f *fixture, s *inference.Statement) {
 		s.Enrolment = must(inference.ParseEnrolment(f.schema, len(f.rows)-1, f.Enrolment.Bytes()))

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen/pedersenprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // This file is the prover's work on the sample. Beyond what fits in 32 MB, a chunk is worked out twice,
@@ -41,10 +42,7 @@ func (p *prover) commitChunks() error {
 		parts = inference.Ceil(len(loaded), together)
 		if err := p.workers.Each(strips*parts, func(task int) {
 			t, from := task%strips, task/strips*together
-			var bits [][]uint64
-			for _, chunk := range loaded[from:min(from+together, len(loaded))] {
-				bits = append(bits, chunk[t*p.Width/64:][:p.Used(t)/64])
-			}
+			bits := lists.Map(loaded[from:min(from+together, len(loaded))], func(chunk []uint64) []uint64 { return chunk[t*p.Width/64:][:p.Used(t)/64] })
 			at := t*p.Chunks + first + from
 			copy(points[at:], pedersenprover.Blind(bases[t]().Sums(bits), p.chunkBlinders[at:][:len(bits)]))
 		}); err != nil {

@@ -22,7 +22,7 @@ func Example() {
 	ages, diseased := []int32{34, 71, 58, 80, 45, 66}, []int{0, 1, 1, 1, 0, 0}
 	var seed [32]byte
 	rand.Read(seed[:])
-	set, _ := inferenceprover.Enrol(ctx, schema, []byte("hospital 3"), ages, diseased, seed, 1)
+	set, _ := inferenceprover.Enrol(ctx, nil, schema, []byte("hospital 3"), ages, diseased, seed, 1)
 
 	// For each model, it commits to every outcome, and only then gets its coin.
 	program, _ := compile.Model(&intmodel.Model{

@@ -125,7 +125,7 @@ func newFixture(t testing.TB, s scene) *fixture {
 			f.rows = append(f.rows, random.IntN(rows))
 		}
 	}
-	f.set = must(Enrol(t.Context(), f.schema, []byte("enrolment"), f.features, f.rows, [32]byte{1}, 2))
+	f.set = must(Enrol(t.Context(), nil, f.schema, []byte("enrolment"), f.features, f.rows, [32]byte{1}, 2))
 	model := must(inference.NewModel(f.schema, s.program, countsOf(f.schema, s.program)))
 	f.Subject = inference.Subject{Context: []byte("tally 7, seat 3"), Enrolment: f.set.Enrolment(), Model: model, Strides: cmp.Or(s.strides, inference.Strides{Front: 1, Rest: 1})}
 	return f

@@ -138,7 +138,7 @@ func (lie forestLie) try(t *testing.T, s stumps) {
 	fixtureOf := func(p *circuit.Program) *fixture {
 		f := newFixture(t, scene{records: 2, rows: 1, features: s.features(), program: p})
 		f.features = []int32{lie.value, lie.value}
-		f.set = must(Enrol(t.Context(), f.schema, []byte("enrolment"), f.features, f.rows, [32]byte{1}, 2))
+		f.set = must(Enrol(t.Context(), nil, f.schema, []byte("enrolment"), f.features, f.rows, [32]byte{1}, 2))
 		f.Enrolment = f.set.Enrolment()
 		return f
 	}

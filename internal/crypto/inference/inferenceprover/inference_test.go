@@ -133,7 +133,7 @@ func TestEnrolRefusesRecordsThatDoNotFit(t *testing.T) {
 		{[]int32{0, 0, 0, 0}, []int{0, 0, 1, 1}, ErrFront},
 		{nil, nil, inference.ErrStatement},
 	} {
-		if _, err := Enrol(t.Context(), schema, nil, c.features, c.rows, [32]byte{}, 1); !errors.Is(err, c.want) {
+		if _, err := Enrol(t.Context(), nil, schema, nil, c.features, c.rows, [32]byte{}, 1); !errors.Is(err, c.want) {
 			t.Errorf("%v with rows %v: got %v, want %v", c.features, c.rows, err, c.want)
 		}
 	}

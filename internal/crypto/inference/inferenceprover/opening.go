@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen/pedersenprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck/sumcheckprover"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // This file is the prover's work on the folded vector f. That is secret, so it all runs in constant time.
@@ -25,10 +26,7 @@ func (p *prover) open() error {
 	if err := p.setBitSides(bits); err != nil {
 		return err
 	}
-	var pairs []sumcheckprover.Pair
-	for _, s := range []sides{bits, p.gates, p.pageSides} {
-		pairs = append(pairs, sumcheckprover.Pair{A: s.left, B: s.right})
-	}
+	pairs := lists.Map([]sides{bits, p.gates, p.pageSides}, func(s sides) sumcheckprover.Pair { return sumcheckprover.Pair{A: s.left, B: s.right} })
 	chi := p.out.Challenge("chi")
 	left, err := sumcheckprover.ProvePadded(p.workers, p.out, inference.FormWeights(chi), pairs, p.strip(p.PadStrip())[inference.FirstSumcheckPad:])
 	if err != nil {

@@ -44,7 +44,7 @@ func TestOddForestsAreProvedOnTheirThresholds(t *testing.T) {
 		records := []int{1, 65, 130}[seed%3]
 		m, features := intmodeltest.OddForests(random, []int{9, 9, 9, 60}[seed%4], records)
 		f := newFixture(t, scene{records: records, rows: 2, features: m.Features, program: must(compile.Model(m))})
-		f.features, f.set = features, must(Enrol(t.Context(), f.schema, []byte("enrolment"), features, f.rows, [32]byte{1}, 2))
+		f.features, f.set = features, must(Enrol(t.Context(), nil, f.schema, []byte("enrolment"), features, f.rows, [32]byte{1}, 2))
 		f.Enrolment = f.set.Enrolment()
 		var want []uint16
 		for record := range slices.Chunk(features, len(m.Features)) {

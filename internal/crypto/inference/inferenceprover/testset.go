@@ -40,8 +40,9 @@ type TestSet struct {
 // The same arguments give the same enrolment, so a hospital need keep nothing but
 // its records and the seed, which must be secret and uniform. A seed that is used
 // again shows only whether the schema, the context and all records were the same.
-func Enrol(ctx context.Context, schema inference.Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
-	return EnrolInto(ctx, nil, schema, context, features, rows, seed, workers)
+// The store may be nil for the heap.
+func Enrol(ctx context.Context, store PackStore, schema inference.Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
+	return enrol(ctx, store, schema, features, rows, seed, workers, func(t *TestSet) []group.Scalar { return t.deriveBlinders(context, rows) })
 }
 
 // A PackStore keeps the packed features, which would take most of a set's memory.
@@ -63,11 +64,6 @@ func (h *packsInHeap) Reserve(packs int) bool {
 
 func (h *packsInHeap) Put(first int, packs []scalars.Limbs) { copy(h.packs[first:], packs) }
 func (h *packsInHeap) All() ([]scalars.Limbs, error)        { return h.packs, nil }
-
-// EnrolInto is [Enrol] with a store, or nil for the heap.
-func EnrolInto(ctx context.Context, store PackStore, schema inference.Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
-	return enrol(ctx, store, schema, features, rows, seed, workers, func(t *TestSet) []group.Scalar { return t.deriveBlinders(context, rows) })
-}
 
 func enrol(ctx context.Context, store PackStore, schema inference.Schema, features []int32, rows []int, seed [32]byte, workers int, blinders func(*TestSet) []group.Scalar) (*TestSet, error) {
 	p, err := schema.Paginate(len(rows) / max(len(schema.Rows), 1))

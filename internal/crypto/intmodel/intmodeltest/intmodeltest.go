@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // Network returns a model with random weights of 18 bits, and hidden layers of ReLUs of these widths.
@@ -162,9 +163,7 @@ func (d *drawer) layer(kind intmodel.Kind, units, maxShift int) intmodel.Layer {
 func (d *drawer) grow(tree *intmodel.Tree, depth int) {
 	if depth == 0 || d.upTo(3) == 3 {
 		tree.Nodes = append(tree.Nodes, intmodel.Leaf)
-		for _, value := range d.list(tree.Width) {
-			tree.Leaves = append(tree.Leaves, int32(value))
-		}
+		tree.Leaves = lists.Convert[int32](d.list(tree.Width))
 		return
 	}
 	tree.Nodes = append(tree.Nodes, intmodel.Node{Input: d.testable[d.upTo(len(d.testable)-1)], Threshold: int32(2 * d.list(1)[0])})
@@ -173,18 +172,13 @@ func (d *drawer) grow(tree *intmodel.Tree, depth int) {
 }
 
 // DrawRecord draws one record's features.
-func DrawRecord(t *rapid.T, features []intmodel.Range) (record []int32) {
-	for _, r := range features {
-		record = append(record, rapid.Int32Range(r.Min, r.Max).Draw(t, "feature"))
-	}
-	return record
+func DrawRecord(t *rapid.T, features []intmodel.Range) []int32 {
+	return lists.Map(features, func(r intmodel.Range) int32 { return rapid.Int32Range(r.Min, r.Max).Draw(t, "feature") })
 }
 
 // Values returns a model's list of values for one record.
 func Values(m *intmodel.Model, record []int32) (values []int64) {
-	for _, x := range record {
-		values = append(values, int64(x))
-	}
+	values = lists.Convert[int64](record)
 	for _, l := range m.Layers {
 		first := len(values)
 		for _, u := range l.Units {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -43,11 +44,8 @@ func AdmitSmall(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Verdic
 }
 
 // Bytes estimates the most memory that a file of either kind takes to admit, beside itself and its circuit.
-func Bytes(file []byte) (bytes int) {
-	for _, own := range pairfile.Split(file) {
-		bytes += bytesOfOne(own)
-	}
-	return bytes
+func Bytes(file []byte) int {
+	return lists.SumOf(pairfile.Split(file), bytesOfOne)
 }
 
 func bytesOfOne(file []byte) int {

@@ -39,7 +39,7 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	c.Pass(lt.ChallengeMotion(spec), c.HospitalMotion("h0"))
 	set, panel := world.TestSet(0, 0), form.TestPanel("sepsis")
 	e := &wire.Enrolment{Key: c.Key("h0").Public(), Commitment: wire.Hash(nil), Records: uint64(set.Len())}
-	testSet := lt.Must(modelprover.NewTestSet(t.Context(), c.Trust.ID, spec, e, lt.Must(challenge.Integers(spec, set)), set.Labels, [32]byte{2}, 1))
+	testSet := lt.Must(modelprover.NewTestSet(t.Context(), nil, c.Trust.ID, spec, e, lt.Must(challenge.Integers(spec, set)), set.Labels, [32]byte{2}, 1))
 	statement, classes := lt.Must(form.EnrolmentStatement(c.Trust.ID, panel, spec, e)), lt.Must(form.Layout(spec).EnrolmentCounts(set.Labels))
 	key := lt.Must(c.View().Key(1))
 	c.Accept(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Enrol{Enrol: &wire.Enrol{

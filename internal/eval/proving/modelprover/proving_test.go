@@ -79,7 +79,7 @@ func TestCountsAreThoseOfTheBenchmarksOwnEvaluator(t *testing.T) {
 	for classes, ciphertexts := range map[int]int{2: 132, 4: 16} {
 		s := newScene(classes, ciphertexts, 3000, func(*challenge.File) {})
 		set := s.TestSet(0, 0)
-		testSet := must(modelprover.NewTestSet(t.Context(), nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1))
+		testSet := must(modelprover.NewTestSet(t.Context(), nil, nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1))
 		for _, arrival := range []int{linear, network, forest} {
 			job := must(s.Job(0, func() []byte { return s.Model(arrival) }, nil))
 			job.Sets = []*records.Set{set}
@@ -117,7 +117,7 @@ func (s scene) enrol(t testing.TB, c *tallytest.Consortium, index int, stride ui
 	saved := &wire.Tally{Id: []byte{1}, Panel: panel, Proof: &wire.ProofDue{Version: version.IntegerModels.Newest()}, Sampling: &wire.Sampling{Stride: stride, RareStride: stride}}
 	saved.Submission = &wire.Signed{Payload: wire.Encode(&wire.Submission{Bins: new(wire.Bins)})}
 	h := &hospital{
-		TestSet: must(modelprover.NewTestSet(t.Context(), nil, s.spec, e, must(challenge.Integers(s.spec, set)), kinds, [32]byte{2}, 1)),
+		TestSet: must(modelprover.NewTestSet(t.Context(), nil, nil, s.spec, e, must(challenge.Integers(s.spec, set)), kinds, [32]byte{2}, 1)),
 		form:    form.Form{Spec: s.spec, Enrolment: e, Key: c.Key, Tally: saved},
 		anchors: tallyprover.Openings(c.Key, statement, counts, [32]byte{1}),
 		members: c.Shares,
@@ -319,7 +319,7 @@ func TestCommitmentsFollowFromTheRecordsAndTheSeed(t *testing.T) {
 	commit := func(change func(features []int32, labels []int), cores int) (features, results string) {
 		integers, labels := must(challenge.Integers(s.spec, set)), slices.Clone(set.Labels)
 		change(integers, labels)
-		testSet := must(modelprover.NewTestSet(t.Context(), nil, s.spec, form.Enrolment, integers, labels, [32]byte{1}, cores))
+		testSet := must(modelprover.NewTestSet(t.Context(), nil, nil, s.spec, form.Enrolment, integers, labels, [32]byte{1}, cores))
 		return string(testSet.FeatureCommitments()), string(must(testSet.Commit(t.Context(), form, m, cores)).Digest())
 	}
 	features, results := commit(func([]int32, []int) {}, 1)
@@ -337,7 +337,7 @@ func TestCommitmentsFollowFromTheRecordsAndTheSeed(t *testing.T) {
 func TestTooManyRareRecordsCannotBeEnrolled(t *testing.T) {
 	s := newScene(2, 4, 2000, func(f *challenge.File) { f.RareClasses, f.RareShare = f.Classes[1:], 0.02 })
 	set := s.TestSet(0, 0)
-	_, err := modelprover.NewTestSet(t.Context(), nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1)
+	_, err := modelprover.NewTestSet(t.Context(), nil, nil, s.spec, new(wire.Enrolment), must(challenge.Integers(s.spec, set)), set.Labels, [32]byte{}, 1)
 	if err == nil || !strings.Contains(err.Error(), "may make up 2%") {
 		t.Errorf("got %v", err)
 	}

@@ -40,7 +40,7 @@ func NewRehearsal(ctx context.Context) (*Rehearsal, error) {
 		return nil, err
 	}
 	zeros := make([]int32, records*features)
-	set, err := inferenceprover.Enrol(ctx, schema, nil, zeros, make([]int, records), [32]byte{}, 1)
+	set, err := inferenceprover.Enrol(ctx, nil, schema, nil, zeros, make([]int, records), [32]byte{}, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func BenchmarkTargets(b *testing.B) {
 					kinds = append(kinds, random.IntN(table.Rows))
 				}
 			}
-			set := must(inferenceprover.Enrol(b.Context(), form.Schema(spec), nil, values, kinds, [32]byte{}, 4))
+			set := must(inferenceprover.Enrol(b.Context(), nil, form.Schema(spec), nil, values, kinds, [32]byte{}, 4))
 			subject := inference.Subject{Enrolment: set.Enrolment(), Model: m.Circuit, Strides: inference.Strides{Front: 250, Rest: 250}}
 			key, proof := group.NewTable(group.Generator()), []byte(nil)
 			for b.Loop() {

@@ -36,13 +36,9 @@ type TestSet struct {
 //
 // The seed must be secret, and the same whenever the hospital starts. Every commitment of the set derives from it,
 // so a hospital that has lost its disk can open those that it enrolled, and asks for the same coins again.
-func NewTestSet(ctx context.Context, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
-	return NewTestSetIn(ctx, nil, consortium, spec, e, features, kinds, seed, cores)
-}
-
-// NewTestSetIn is [NewTestSet] with a store for the packed features.
-func NewTestSetIn(ctx context.Context, store inferenceprover.PackStore, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
-	enrolled, err := inferenceprover.EnrolInto(ctx, store, form.Schema(spec), form.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
+// The store is for the packed features, or is nil for the heap.
+func NewTestSet(ctx context.Context, store inferenceprover.PackStore, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
+	enrolled, err := inferenceprover.Enrol(ctx, store, form.Schema(spec), form.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
 	if errors.Is(err, inferenceprover.ErrFront) {
 		return nil, fmt.Errorf("the challenge's rare classes may make up %g%% of a hospital's records, and here they make up more; enrol fewer of them, or more of the others",
 			float64(spec.RarePerMille)/10)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -62,6 +61,9 @@ func farApart(table target.Table, own, scored answers) error {
 }
 
 // onScale clips and rounds some numbers, as hospitals do before they count errors. Two that were nearly equal can then be a step apart.
-func onScale(s *wire.Scale, numbers []float32) []float32 {
-	return lists.Map(numbers, func(number float32) float32 { return float32(scale.Value(s, scale.Clip(s, number))) })
+func onScale(s *wire.Scale, numbers []float32) (held []float32) {
+	for _, number := range numbers {
+		held = append(held, float32(scale.Value(s, scale.Clip(s, number))))
+	}
+	return held
 }

@@ -151,7 +151,7 @@ func (s *Score) NoiseWarning() string {
 		sentences = append(sentences, fmt.Sprintf("Its %s is given with its bound, but cannot rank it, because %s.", metrics.All[i].Title, s.Metrics.Unranked[metrics.All[i].Name]))
 	}
 	blurred := lists.Map(s.Metrics.Blurred, func(name string) string { return metrics.Find(name).Title })
-	if blurred != nil {
+	if len(blurred) > 0 {
 		sentences = append(sentences, fmt.Sprintf("The counts are too coarse to show this model closely, so rely on the interval of each of these, and not on its value: %s.", strings.Join(blurred, ", ")))
 	}
 	return strings.TrimSpace(strings.Join(sentences, " "))

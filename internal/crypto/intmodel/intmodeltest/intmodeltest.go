@@ -163,7 +163,7 @@ func (d *drawer) layer(kind intmodel.Kind, units, maxShift int) intmodel.Layer {
 func (d *drawer) grow(tree *intmodel.Tree, depth int) {
 	if depth == 0 || d.upTo(3) == 3 {
 		tree.Nodes = append(tree.Nodes, intmodel.Leaf)
-		tree.Leaves = lists.Convert[int32](d.list(tree.Width))
+		tree.Leaves = append(tree.Leaves, lists.Convert[int32](d.list(tree.Width))...)
 		return
 	}
 	tree.Nodes = append(tree.Nodes, intmodel.Node{Input: d.testable[d.upTo(len(d.testable)-1)], Threshold: int32(2 * d.list(1)[0])})

@@ -144,16 +144,11 @@ func (c *Client) FinalProgress(ctx context.Context, final *Final) (string, error
 		}
 		// One member's word is enough for these, which decide nothing. At a close every team may be asking.
 		hospitals := make([]*wire.Hospital, len(final.Panel.Seats))
-		var reading errgroup.Group
-		reading.SetLimit(16)
-		for i, seat := range final.Panel.Seats {
-			reading.Go(func() (err error) {
-				hospitals[i], err = lookUpFact(ctx, c, &wire.Query{About: &wire.Query_Hospital{Hospital: seat.Hospital}},
-					func(v *ledger.View) (*wire.Hospital, error) { return v.Hospital(seat.Hospital) })
-				return err
-			})
-		}
-		err = reading.Wait()
+		err = wait.Each(final.Panel.Seats, 16, func(i int, seat *wire.Seat) (err error) {
+			hospitals[i], err = lookUpFact(ctx, c, &wire.Query{About: &wire.Query_Hospital{Hospital: seat.Hospital}},
+				func(v *ledger.View) (*wire.Hospital, error) { return v.Hospital(seat.Hospital) })
+			return err
+		})
 		return ledger.FinalProgress(final.Challenge.Spec, final.Final, final.Panel, hospitals), err
 	}
 	return "", nil

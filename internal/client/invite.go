@@ -5,9 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -27,18 +26,13 @@ func (c *Client) Invite(ctx context.Context, challenge string, teams ...*wire.Ca
 }
 
 func (c *Client) inviteInLists(ctx context.Context, challenge string, teams []*wire.Card, length, atOnce int) error {
-	var work errgroup.Group
-	work.SetLimit(atOnce)
-	for list := range slices.Chunk(teams, length) {
-		work.Go(func() error {
-			err := c.inviteAll(ctx, challenge, list)
-			if len(list) > 1 && wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED { // one team, perhaps invited already, must not keep the others out
-				return c.inviteInLists(ctx, challenge, list, 1, len(list))
-			}
-			return err
-		})
-	}
-	return work.Wait()
+	return wait.Each(slices.Collect(slices.Chunk(teams, length)), atOnce, func(_ int, list []*wire.Card) error {
+		err := c.inviteAll(ctx, challenge, list)
+		if len(list) > 1 && wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED { // one team, perhaps invited already, must not keep the others out
+			return c.inviteInLists(ctx, challenge, list, 1, len(list))
+		}
+		return err
+	})
 }
 
 func (c *Client) inviteAll(ctx context.Context, challenge string, teams []*wire.Card) error {

@@ -9,13 +9,13 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
@@ -223,29 +223,24 @@ func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*appro
 		}
 		doing, next = "withdrawing from", "this member's is withdrawn"
 	}
-	var work errgroup.Group
-	work.SetLimit(cli.PostsAtOnce)
-	for _, p := range approvals {
-		work.Go(func() error {
-			ballot, err := speak(ctx, p.motion)
-			if err != nil {
-				return fmt.Errorf("%s %s: %w", doing, p.Name, err)
-			}
-			roster := c.Trust().Latest()
-			p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
-			if !p.Passed {
-				return nil
-			}
-			if err := checkStillAdmitted(ctx, c, p.motion); err != nil || p.sample == nil {
-				return err
-			}
-			if err := c.PublishSample(ctx, p.Name, p.sample); err != nil {
-				return fmt.Errorf("%s is admitted, but its sample is not on the ledger; run this again: %w", p.Name, err)
-			}
+	if err := wait.Each(approvals, cli.PostsAtOnce, func(_ int, p *approval) error {
+		ballot, err := speak(ctx, p.motion)
+		if err != nil {
+			return fmt.Errorf("%s %s: %w", doing, p.Name, err)
+		}
+		roster := c.Trust().Latest()
+		p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
+		if !p.Passed {
 			return nil
-		})
-	}
-	if err := work.Wait(); err != nil {
+		}
+		if err := checkStillAdmitted(ctx, c, p.motion); err != nil || p.sample == nil {
+			return err
+		}
+		if err := c.PublishSample(ctx, p.Name, p.sample); err != nil {
+			return fmt.Errorf("%s is admitted, but its sample is not on the ledger; run this again: %w", p.Name, err)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	return a.Print(approvals, func(w io.Writer) {

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/member/inbox"
@@ -96,15 +96,10 @@ func (a *app) memberRequests() *cobra.Command {
 			return err
 		}
 		all := make([]*listed, len(requests))
-		var reads errgroup.Group
-		reads.SetLimit(cli.PostsAtOnce)
-		for i, r := range requests {
-			reads.Go(func() (err error) {
-				all[i], err = describeRequest(ctx, c, r, *out)
-				return err
-			})
-		}
-		if err := reads.Wait(); err != nil {
+		if err := wait.Each(requests, cli.PostsAtOnce, func(i int, r *inbox.Request) (err error) {
+			all[i], err = describeRequest(ctx, c, r, *out)
+			return err
+		}); err != nil {
 			return err
 		}
 		all = cli.OrEmpty(slices.DeleteFunc(all, func(l *listed) bool { return l == nil }))

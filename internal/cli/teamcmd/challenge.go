@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -127,29 +127,24 @@ func absentFrom(ctx context.Context, c *cli.Connection, info *challengeInfo) ([]
 	}
 	agenda, err := view.Agenda()
 	absent, faulty := make([]string, len(info.Hospitals)), identity.Faulty(len(c.Trust().Cards()))
-	var reads errgroup.Group
-	reads.SetLimit(16)
-	for i, name := range info.Hospitals {
+	unread := wait.Each(info.Hospitals, 16, func(i int, name string) error {
 		if !slices.Contains(agenda.GetOwing(), name) {
-			continue
-		}
-		reads.Go(func() error {
-			view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: name}})
-			if err != nil {
-				return err
-			}
-			hospital, err := view.Hospital(name)
-			if err != nil {
-				return err
-			}
-			if duty := ledger.DutyOn(hospital, form.TestPanel(info.Name)); duty != nil && ledger.Absent(hospital, duty, info.spec, faulty) {
-				absent[i] = name
-			}
 			return nil
-		})
-	}
-	err = cmp.Or(reads.Wait(), err)
-	return slices.DeleteFunc(absent, func(name string) bool { return name == "" }), err
+		}
+		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: name}})
+		if err != nil {
+			return err
+		}
+		hospital, err := view.Hospital(name)
+		if err != nil {
+			return err
+		}
+		if duty := ledger.DutyOn(hospital, form.TestPanel(info.Name)); duty != nil && ledger.Absent(hospital, duty, info.spec, faulty) {
+			absent[i] = name
+		}
+		return nil
+	})
+	return slices.DeleteFunc(absent, func(name string) bool { return name == "" }), cmp.Or(unread, err)
 }
 
 // foresee says whom a panel of a later challenge on the same records would leave out if it opened now, and whether that leaves no cohort.

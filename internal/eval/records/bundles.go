@@ -10,12 +10,11 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/bundle/bundlefile"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -108,13 +107,8 @@ func (b *builder) storeBundles(folder fs.FS, rows int) (err error) {
 	inputs, truths := bundlefile.NewWriter(stored.File, rows), bundlefile.NewWriter(stored.Masks, rows)
 	patients := make([]patient, min(max(valuesAtOnce/most, 1), 2*decodersAtOnce))
 	for from := 0; from < rows; from += len(patients) {
-		var decoders errgroup.Group
-		decoders.SetLimit(decodersAtOnce)
 		some := patients[:min(len(patients), rows-from)]
-		for i := range some {
-			decoders.Go(func() error { return b.decodePatient(&some[i], folder, from+i, masks) })
-		}
-		err = decoders.Wait()
+		err = wait.Each(some, decodersAtOnce, func(i int, _ patient) error { return b.decodePatient(&some[i], folder, from+i, masks) })
 		for i := 0; err == nil && i < len(some); i++ {
 			err = b.storePatient(&some[i], inputs, truths)
 		}

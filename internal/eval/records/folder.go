@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // A folder of images or signals has a table with a row for each, which holds its labels and any id and subgroups.
@@ -140,19 +140,14 @@ func readFiles(paths []string, b *builder) error {
 	const chunk = 2 * decodersAtOnce
 	for from := 0; from < len(paths); from += chunk {
 		var (
-			images   [chunk]image
-			errs     [chunk]error
-			decoders errgroup.Group
-			some     = paths[from:min(from+chunk, len(paths))]
+			images [chunk]image
+			errs   [chunk]error
+			some   = paths[from:min(from+chunk, len(paths))]
 		)
-		decoders.SetLimit(decodersAtOnce)
-		for i, path := range some {
-			decoders.Go(func() error {
-				images[i], errs[i] = readImage(path, b.set.Schema)
-				return nil
-			})
-		}
-		_ = decoders.Wait() // each error is in errs
+		_ = wait.Each(some, decodersAtOnce, func(i int, path string) error { // each error is in errs
+			images[i], errs[i] = readImage(path, b.set.Schema)
+			return nil
+		})
 		for i := range some {
 			switch row, err := from+i+1, errs[i]; err.(type) {
 			case nil:

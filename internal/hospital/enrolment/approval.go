@@ -8,8 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -122,21 +121,17 @@ func (r *registrar) readJoinings(ctx context.Context) error {
 	for r.joined.upTo < agenda.Tallies {
 		tallies := make([]*wire.Tally, min(agenda.Tallies-r.joined.upTo, talliesAtOnce))
 		listed := make([]string, len(tallies))
-		var reading errgroup.Group
-		for i := range tallies {
+		if err := wait.Each(tallies, talliesAtOnce, func(i int, _ *wire.Tally) error {
 			number := r.joined.upTo + 1 + uint64(i)
-			reading.Go(func() error {
-				view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: number}})
-				if err == nil {
-					tallies[i], err = view.Tally(number)
-				}
-				if err == nil {
-					listed[i], err = r.listedAs(ctx, tallies[i].Team)
-				}
-				return err
-			})
-		}
-		if err := reading.Wait(); err != nil {
+			view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: number}})
+			if err == nil {
+				tallies[i], err = view.Tally(number)
+			}
+			if err == nil {
+				listed[i], err = r.listedAs(ctx, tallies[i].Team)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 		for i, t := range tallies {

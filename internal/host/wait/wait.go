@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -82,4 +83,14 @@ func Shared[T any](ctx context.Context, group *singleflight.Group, name string, 
 	case <-ctx.Done():
 		return none, ctx.Err()
 	}
+}
+
+// Each calls do for every item, with at most atOnce calls under way. When all have ended, it returns the first error.
+func Each[T any](items []T, atOnce int, do func(i int, item T) error) error {
+	var work errgroup.Group
+	work.SetLimit(atOnce)
+	for i, item := range items {
+		work.Go(func() error { return do(i, item) })
+	}
+	return work.Wait()
 }

@@ -139,14 +139,11 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 		k.archive.Mounted, k.archive.Stopped = k.takeInventory, ctx.Done()
 	}
 	k.loadInventory()
-	var opening errgroup.Group // all at once, since each waits for the disk
-	for i, store := range []**packs.Store{&k.models, &k.evidence} {
-		opening.Go(func() (err error) {
-			*store, err = packs.Open(filepath.Join(c.Dir, Folders[i]))
-			return err
-		})
-	}
-	if err := opening.Wait(); err != nil {
+	stores := []**packs.Store{&k.models, &k.evidence} // opened all at once, since each waits for the disk
+	if err := wait.Each(stores, len(stores), func(i int, store **packs.Store) (err error) {
+		*store, err = packs.Open(filepath.Join(c.Dir, Folders[i]))
+		return err
+	}); err != nil {
 		k.Close()
 		return nil, err
 	}

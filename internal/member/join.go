@@ -48,7 +48,7 @@ func (m *member) readyEntry() (*wire.Entry, error) {
 	}
 	entry, err := replica.Get(m.replica, func(v *ledger.View) (*wire.Entry, error) { return v.ReadyEntry(m.key.Public()) })
 	if entry != nil {
-		entry.Generation = m.replica.GenerationToName()
+		entry.Generation = m.replica.Generation().ID()
 	}
 	return entry, err
 }

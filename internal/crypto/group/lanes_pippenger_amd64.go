@@ -66,10 +66,3 @@ func (w *workspace) weigh(buckets []field8.Bucket) {
 		w.add(&w.total, &w.running)
 	}
 }
-
-func rowsOf(bucket *[laneCount]field8.Row) (rows [laneCount]*field8.Row) {
-	for i := range rows {
-		rows[i] = &bucket[i]
-	}
-	return rows
-}

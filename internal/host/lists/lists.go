@@ -46,6 +46,18 @@ func Filter[T any](items []T, isWanted func(T) bool) (wanted []T) {
 	return wanted
 }
 
+// Split returns the items that are wanted, and the others.
+func Split[T any](items []T, isWanted func(T) bool) (wanted, others []T) {
+	for _, item := range items {
+		if isWanted(item) {
+			wanted = append(wanted, item)
+		} else {
+			others = append(others, item)
+		}
+	}
+	return wanted, others
+}
+
 // Count returns how many items are wanted.
 func Count[T any](items []T, isWanted func(T) bool) (n int) {
 	for _, item := range items {

@@ -99,7 +99,7 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 
 // tell does not wait for the verdict, since the state shows what counted.
 func (s *Server) tell(word *wire.Unreachable) {
-	s.Submitter.Post(&wire.Entry{Generation: s.Replica.GenerationToName(), Step: &wire.Entry_Unreachable{Unreachable: word}})
+	s.Submitter.Post(&wire.Entry{Generation: s.Replica.Generation().ID(), Step: &wire.Entry_Unreachable{Unreachable: word}})
 }
 
 // HearsHospital reports whether a hospital is running, even one that owes nothing, in a consortium of so many members.

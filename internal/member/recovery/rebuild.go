@@ -23,9 +23,7 @@ const (
 )
 
 // beginRebuild records that the disk is old or empty. The next start could no longer tell.
-func (r *Recovery) beginRebuild() error { return beginRebuildIn(r.Dir) }
-
-func beginRebuildIn(dir string) error {
+func beginRebuild(dir string) error {
 	if IsRebuilding(dir) {
 		return nil
 	}

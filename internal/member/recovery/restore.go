@@ -229,7 +229,7 @@ func (s *restoration) from(ctx context.Context, sources []mesh.Source, source me
 		return errors.New("its snapshot is of a history that this member has left")
 	}
 	if at.TimeMs-s.Replica.Head().TimeMs > longAbsence.Milliseconds() {
-		if err := s.beginRebuild(); err != nil {
+		if err := beginRebuild(s.Dir); err != nil {
 			return err
 		}
 	}

@@ -215,7 +215,7 @@ func (u *Upgrade) fetchBase(ctx context.Context, source mesh.Source, base *wire.
 		return source.GetBase(ctx, &wire.BaseRequest{Part: part})
 	}))
 	if err == nil && base.TimeMs-u.standing.Head.TimeMs > longAbsence.Milliseconds() {
-		err = beginRebuildIn(u.Dir)
+		err = beginRebuild(u.Dir)
 	}
 	if err != nil {
 		return nil, errors.Join(err, closeAndWait(db))

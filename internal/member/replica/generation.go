@@ -40,9 +40,6 @@ func GenerationValues(g checkpoint.Generation) statedb.Values {
 // Generation returns the one in which the next block is decided. It is the same for as long as the replica is open.
 func (r *Replica) Generation() checkpoint.Generation { return r.generation }
 
-// GenerationToName returns what this member's words name as their generation now.
-func (r *Replica) GenerationToName() []byte { return r.generation.ID() }
-
 // A recovery uses the numbers of tallies, ceremonies and heights again, and anyone may post a signed entry. So whatever speaks by those
 // names its generation, and counts in no other. A lost vouch would publish its counts for another tally, and a lost deal would pass for a lie.
 var errOtherGeneration = wire.Refuse(wire.Reason_REASON_REPLAYED, "this was not signed since the ledger's last recovery")
@@ -127,5 +124,5 @@ func (r *Replica) applyInGeneration(s *state, block *wire.Block) (*ledger.Outcom
 
 // VouchEntry returns the entry in which this member gives a vouch.
 func (r *Replica) VouchEntry(vouch *wire.Vouch) *wire.Entry {
-	return &wire.Entry{Generation: r.GenerationToName(), Step: &wire.Entry_Vouch{Vouch: vouch}}
+	return &wire.Entry{Generation: r.generation.ID(), Step: &wire.Entry_Vouch{Vouch: vouch}}
 }

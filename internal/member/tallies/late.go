@@ -79,5 +79,5 @@ func (w *Worker) mayAccuse(a *arrival) bool {
 	ended := cmp.Or(t.Result.GetAt(), t.Dropped)
 	isRecent := ended == nil || head.TimeMs-ended.TimeMs <= accusesWithin.Milliseconds()
 	return isRecent && ledger.TakesAccusations(t) &&
-		form.AttemptOf(a.report) == form.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.GenerationToName())
+		form.AttemptOf(a.report) == form.AttemptOf(t) && bytes.Equal(a.report.Generation, w.Replica.Generation().ID())
 }

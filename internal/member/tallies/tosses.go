@@ -81,7 +81,7 @@ func (w *Worker) signCoinShare(f *form.Form, answerFor func(*form.Form, *tally.K
 	if err != nil {
 		return nil, err
 	}
-	answer.Generation = w.Replica.GenerationToName()
+	answer.Generation = w.Replica.Generation().ID()
 	return w.key.Sign(w.trust.ID, answer), nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -43,11 +44,7 @@ func (c *check) lacksInference() bool {
 // it checks their proofs of inference with them, and leaves that verdict for its own step.
 func (c *check) checkProofs(from int, sent []proving.Sent) (reports []*tally.Report, errs []error) {
 	if !c.completeForInference(from, sent) {
-		rows := make([]tally.SentReport, len(sent))
-		for i := range sent {
-			rows[i] = sent[i].Row
-		}
-		return c.key.CheckReports(rows)
+		return c.key.CheckReports(lists.Map(sent, func(s proving.Sent) tally.SentReport { return s.Row }))
 	}
 	var flaws []error
 	for _, v := range proving.Check(sent) {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,12 +30,7 @@ func (r *Record) times(scores []*wire.Tally) Check {
 }
 
 func choiceOf(team *wire.Team, challenge string) uint64 {
-	for _, entrant := range team.GetEntrants() {
-		if entrant.Challenge == challenge {
-			return entrant.Chosen
-		}
-	}
-	return 0
+	return lists.Find(team.GetEntrants(), func(entrant *wire.Entrant) bool { return entrant.Challenge == challenge }).GetChosen()
 }
 
 func (r *Record) teamChanged(at *wire.Checkpoint, old, team *wire.Team) {

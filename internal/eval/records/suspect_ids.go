@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // These find signs that a set's ids do not stand for its patients. They only ever make a hospital ask its operator.
@@ -13,13 +15,10 @@ import (
 var patientsID = regexp.MustCompile(`^(id|pid|mrn|patient|subject|(unique|u)?[_.-]?(patient|pat|pt|subject|subj|person|participant)[_.-]?(id|no|nr|num|nbr|number|key)|id[_.-]?patient)$`)
 
 // rivalIDs returns the columns of the header that are named like the patients' ids, and are not read as those.
-func (s Schema) rivalIDs(header []string) (names []string) {
-	for _, name := range header {
-		if name != s.idColumn() && patientsID.MatchString(fold(name)) && !slices.Contains(s.Features, name) {
-			names = append(names, name)
-		}
-	}
-	return names
+func (s Schema) rivalIDs(header []string) []string {
+	return lists.Filter(header, func(name string) bool {
+		return name != s.idColumn() && patientsID.MatchString(fold(name)) && !slices.Contains(s.Features, name)
+	})
 }
 
 // LooseIDs are the sorted hashes of some ids, apart from case, spaces and decimal commas. They hold only within one process.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/lab/checker"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -92,10 +93,7 @@ func (s *sightings) add(seen *score.Score) {
 func (s *sightings) notePublished(submission string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.published == nil {
-		s.published = map[string]bool{}
-	}
-	s.published[submission] = true
+	lists.Put(&s.published, submission, true)
 }
 
 // addProved is for the score of a receipt, which a team can have from the seal on.
@@ -106,12 +104,9 @@ func (s *sightings) addProved(seen *score.Score) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.versions == nil {
-		s.versions = map[string][]*score.Score{}
-	}
 	known := s.versions[seen.Submission]
 	if !slices.ContainsFunc(known, func(other *score.Score) bool { return sameScore(other, seen) }) {
-		s.versions[seen.Submission] = append(known, seen)
+		lists.Put(&s.versions, seen.Submission, append(known, seen))
 	}
 }
 

@@ -108,15 +108,11 @@ const WhyNeverRanked = "the final was sealed without this model, and one of its 
 
 // DescribeGrounds says why a submission was set aside, or is "" for grounds that the rules do not know.
 func DescribeGrounds(grounds wire.Grounds) string {
-	switch grounds {
-	case wire.Grounds_GROUNDS_OVERRUN:
-		return "its model runs far longer than its cost says"
-	case wire.Grounds_GROUNDS_HOSTILE:
-		return "its model was built to harm hospitals or to probe their records"
-	case wire.Grounds_GROUNDS_REQUESTED:
-		return "its team asked for that"
-	}
-	return ""
+	return map[wire.Grounds]string{
+		wire.Grounds_GROUNDS_OVERRUN:   "its model runs far longer than its cost says",
+		wire.Grounds_GROUNDS_HOSTILE:   "its model was built to harm hospitals or to probe their records",
+		wire.Grounds_GROUNDS_REQUESTED: "its team asked for that",
+	}[grounds]
 }
 
 // WasSetAside returns the refusal of anything that needs the score of a submission which was set aside.

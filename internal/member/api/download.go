@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
@@ -90,10 +89,6 @@ func (d *Download) wrap(field protowire.Number) {
 
 func fieldHead(field protowire.Number, size int) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.BytesType), uint64(size))
-}
-
-func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
-	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }
 
 // Size returns its length in bytes.
@@ -244,8 +239,8 @@ func (s *Server) deliverBlobs(ctx context.Context, from source, refs ...blobs.Re
 		return nil, err
 	}
 	d := &Download{keeper: s.Blobs, offset: offsetOf(ctx)}
-	d.addBlobs(fieldOf(new(wire.Blob), "data"), checked[:1])
-	d.addBlobs(fieldOf(new(wire.Blob), "more"), checked[1:])
+	d.addBlobs(wire.FieldOf(new(wire.Blob), "data"), checked[:1])
+	d.addBlobs(wire.FieldOf(new(wire.Blob), "more"), checked[1:])
 	return deliver[wire.Blob](ctx, d)
 }
 

@@ -58,7 +58,7 @@ func (api publicAPI) GetVouched(ctx context.Context, request *wire.EarlyRequest)
 	}
 	d := &Download{keeper: api.Blobs}
 	d.addFields(&wire.Vouched{Seal: &wire.Seal{Cohort: more.Cohort[:len(checked)], Reports: more.Reports[:len(checked)]}})
-	d.addBlobs(fieldOf(new(wire.Vouched), "reports"), checked)
+	d.addBlobs(wire.FieldOf(new(wire.Vouched), "reports"), checked)
 	return deliver[wire.Vouched](ctx, d)
 }
 

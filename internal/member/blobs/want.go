@@ -6,9 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyboard/tallyboard/internal/host/lists"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -34,22 +33,17 @@ type want struct {
 // A want is final once the ledger can name no more blobs for it.
 func (k *Keeper) satisfyAll(ctx context.Context, wants []want, atOnce int, done func(w want, final bool, err error)) {
 	ctx = link.InBackground(ctx, usualBlobBytes)
-	var fetches errgroup.Group
-	fetches.SetLimit(atOnce)
-	for _, w := range wants {
+	_ = wait.Each(wants, atOnce, func(_ int, w want) error { // done has every error
 		if ctx.Err() != nil {
-			break
-		}
-		fetches.Go(func() error {
-			final, err := k.satisfy(ctx, w)
-			if err != nil && ctx.Err() == nil {
-				k.Log.Debug("fetching missing blobs", "tally", w.tally, "error", err)
-			}
-			done(w, final, err)
 			return nil
-		})
-	}
-	_ = fetches.Wait() // done has had every error
+		}
+		final, err := k.satisfy(ctx, w)
+		if err != nil && ctx.Err() == nil {
+			k.Log.Debug("fetching missing blobs", "tally", w.tally, "error", err)
+		}
+		done(w, final, err)
+		return nil
+	})
 }
 
 func (k *Keeper) satisfy(ctx context.Context, w want) (final bool, err error) {

@@ -4,10 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -44,20 +40,16 @@ func (r *Replica) Generation() checkpoint.Generation { return r.generation }
 // names its generation, and counts in no other. A lost vouch would publish its counts for another tally, and a lost deal would pass for a lie.
 var errOtherGeneration = wire.Refuse(wire.Reason_REASON_REPLAYED, "this was not signed since the ledger's last recovery")
 
-func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
-	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
-}
-
 var (
-	vouchField          = fieldOf(new(wire.Entry), "vouch")
-	dealingField        = fieldOf(new(wire.Entry), "dealing")
-	workingField        = fieldOf(new(wire.Entry), "working")
-	unreachableField    = fieldOf(new(wire.Entry), "unreachable")
-	twoCommitmentsField = fieldOf(new(wire.Entry), "two_commitments")
-	falseCoinShareField = fieldOf(new(wire.Entry), "false_coin_share")
-	commitmentsField    = fieldOf(new(wire.Vouch), "commitments")
-	tallyField          = fieldOf(new(wire.ResultCommitment), "tally")
-	generationField     = fieldOf(new(wire.Entry), "generation") // a commitment's and a coin's share's have the same number
+	vouchField          = wire.FieldOf(new(wire.Entry), "vouch")
+	dealingField        = wire.FieldOf(new(wire.Entry), "dealing")
+	workingField        = wire.FieldOf(new(wire.Entry), "working")
+	unreachableField    = wire.FieldOf(new(wire.Entry), "unreachable")
+	twoCommitmentsField = wire.FieldOf(new(wire.Entry), "two_commitments")
+	falseCoinShareField = wire.FieldOf(new(wire.Entry), "false_coin_share")
+	commitmentsField    = wire.FieldOf(new(wire.Vouch), "commitments")
+	tallyField          = wire.FieldOf(new(wire.ResultCommitment), "tally")
+	generationField     = wire.FieldOf(new(wire.Entry), "generation") // a commitment's and a coin's share's have the same number
 )
 
 // isOfOtherGeneration reports whether an entry, or something signed that it brings, must name this generation and does not.

@@ -99,10 +99,7 @@ func (l Layout) Units(width privacy.Width) []uint64 {
 	if !l.Study {
 		return nil
 	}
-	for _, own := range l.NoiseWidths(width) {
-		units = append(units, own.Unit())
-	}
-	return units
+	return lists.Map(l.NoiseWidths(width), privacy.Width.Unit)
 }
 
 // AddNoise extends a report's statement to its noise, in a tally that has this width.

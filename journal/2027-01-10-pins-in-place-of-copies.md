@@ -55,10 +55,33 @@ Handing the converter to the check as a function would take them off the count, 
 | Python's results | They only unpack the program's JSON, but for five lines that draw a ROC curve. |
 | The flags of figures 2 and 3 | Each keeps a published interval or bound. |
 | Other code for old formats | By the comments that name a version, it reads what was stored. `Upload` and `member threshold` are in released documents. |
-| About 100 loops that `host/lists` could replace | Most would become one long line, and some rely on a nil result. |
+| About 80 more loops that `host/lists` could replace | Most would become one long line, and some rely on a nil result. |
 | Caches and rates | Those we read already rest on `golang-lru` and `x/time/rate`, or hold locks that measurements chose. |
 | A score in the terminal, on a page and in Python | They take their figures from one place, and differ in layout. |
 
 `deadcode` finds 17 functions that no program reaches, nearly all for tests or for work under way. A comparison of all functions by shape, whatever their names, found no pair that shares much over 20 lines.
 We read the command line and the pages only in part, `eval/records` only by its outline, and not the client, the links or the members' services.
-A later reading of the command line, `eval/{challenge,records,model,sandbox,trial}`, enrolment, the settings and the audit found only small repeats, of about 100 lines in all. The commands' reads of a hospital stay apart: inside the client's `lookUp`, an absent record would count as a member's refusal.
+A later reading of the command line, `eval/{challenge,records,model,sandbox,trial}`, enrolment, the settings and the audit found only small repeats, of about 100 lines in all. The commands read a hospital through `Client.Read`: inside the client's `lookUp`, an absent record would count as a member's refusal.
+
+## A last pass before version 4
+
+We searched by type for what no program uses, for parameters that are always the same and for functions that only forward, and read most of the product's Go again.
+That took out about 585 lines. No large mechanism turned out to be needless.
+
+| what went | examples |
+| --- | --- |
+| Loops, maps made on first use, and selects that spelt out a helper: about half | `lists.Put`, `Split` and `SumOf`, and `wait.Send` and `Each`, are new. |
+| Wrappers that only forwarded | `hospital/commands.go`, and the `With` options of members and hospitals, which are now one `Hooks` each |
+| Paths that only tests took, or nothing | `packs.Store.Put` for several packs at once, and the field `CentredRound.limit` |
+| Small repeats | Writing a private file, a field's number, charging a call's memory, and the settings of the hospital's commands |
+
+Tests caught three mistakes before they landed. One rewrite replaced a list that should have grown. One tested the result of `lists.Map` for nil, which it never is.
+One made the sandbox's child import `host/wait`, and with it `runtime/debug`. We then read every rewrite again for the first two.
+
+| judged, and left | why |
+| --- | --- |
+| `EarlyRequest.without_inference` | It is documented, and costs the server no line. |
+| Functions that only tests call, about 45 lines | Tests need them, and moving them there would leave as much to read. |
+| Small functions with one caller | Their names explain them. |
+| The audit's own arithmetic | It repeats the ledger's on purpose. |
+| The assembly, the Python package and what `go fix` proposes | We found nothing to take. |

@@ -23,9 +23,9 @@ how long, what is not protected, and each refusal that the settings overrule. It
 It enrols nothing, and nothing about the records leaves this machine. Give the page's fingerprint to "tallyboard hospital enrol --accept".`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	config, patience := configFlag(cmd), patienceFlag(cmd)
+	patience := patienceFlag(cmd)
 	noRecords := cmd.Flags().Bool("no-records", false, "read no records, and write the pages alone, with the same fingerprints")
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, args []string, cfg *hospital.Config) (err error) {
+	return withConfig(cmd, func(args []string, cfg *hospital.Config) (err error) {
 		cfg.Patience = patience()
 		isOther := func(challenge string) bool { return len(args) > 0 && challenge != args[0] }
 		var (
@@ -48,7 +48,7 @@ It enrols nothing, and nothing about the records leaves this machine. Give the p
 			}
 		}
 		if len(pages) == 0 || (a.JSON && err != nil) { // stdout takes one JSON value, and a failure's is its error
-			return cmp.Or(err, fmt.Errorf("%s lists no such set that is not retired; add a [[challenge]] table with name and records", *config))
+			return cmp.Or(err, fmt.Errorf("%s lists no such set that is not retired; add a [[challenge]] table with name and records", cfg.Path))
 		}
 		return errors.Join(err, a.Print(result, func(w io.Writer) {
 			for i, page := range pages {
@@ -59,7 +59,6 @@ It enrols nothing, and nothing about the records leaves this machine. Give the p
 			}
 		}))
 	})
-	return cmd
 }
 
 func writePage(w io.Writer, name string, page *enrolment.Page, exposures []*enrolment.Exposure) {

@@ -16,7 +16,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func (a *app) hospital() *cobra.Command {
@@ -55,15 +54,17 @@ func timeoutFlag(cmd *cobra.Command) *cli.Remote {
 	return r
 }
 
-// withConfig returns a command's action, which reads the hospital's settings from path and then calls run.
-func withConfig(path *string, run func(*cobra.Command, []string, *hospital.Config) error) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
+// withConfig gives a command the flags of [configFlag], and an action that reads the hospital's settings and then calls run.
+func withConfig(cmd *cobra.Command, run func(args []string, cfg *hospital.Config) error) *cobra.Command {
+	path := configFlag(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err := readConfig(cmd, *path)
 		if err != nil {
 			return err
 		}
-		return run(cmd, args, cfg)
+		return run(args, cfg)
 	}
+	return cmd
 }
 
 // connectAs connects to the consortium with the trust file and the routes in a hospital's settings.
@@ -74,12 +75,11 @@ func (a *app) connectAs(cfg *hospital.Config, cmd *cobra.Command, r *cli.Remote,
 
 func (a *app) hospitalRun() *cobra.Command {
 	cmd := &cobra.Command{Use: "run", Short: "Report on models with the enrolled records, until interrupted", Args: cobra.NoArgs}
-	config, log := configFlag(cmd), a.LogFlag(cmd)
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
+	log := a.LogFlag(cmd)
+	return withConfig(cmd, func(_ []string, cfg *hospital.Config) error {
 		hospital.FitProcess(cfg)
 		return cli.UnlessInterrupted(cmd, hospital.Run(cmd.Context(), cfg, log()))
 	})
-	return cmd
 }
 
 func (a *app) hospitalEnrol() *cobra.Command {
@@ -94,12 +94,12 @@ New or corrected records, and a larger budget for training, need --accept with t
 "tallyboard hospital check" writes for their challenge.`,
 		Args: cobra.NoArgs,
 	}
-	config, patience := configFlag(cmd), patienceFlag(cmd)
+	patience := patienceFlag(cmd)
 	accepted := cmd.Flags().StringArray("accept", nil, "accept the page with this `FINGERPRINT`; give one for each challenge, in one list or by repeating the flag")
 	thenRun := a.RunFlag(cmd)
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
+	return withConfig(cmd, func(_ []string, cfg *hospital.Config) error {
 		if len(cfg.Challenges) == 0 {
-			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", *config)
+			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", cfg.Path)
 		}
 		cfg.Patience = patience()
 		fingerprints := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(*accepted, " "), ",", " ")))
@@ -125,7 +125,6 @@ New or corrected records, and a larger budget for training, need --accept with t
 			}
 		})))
 	})
-	return cmd
 }
 
 func (a *app) hospitalAudit() *cobra.Command {
@@ -137,8 +136,8 @@ every ciphertext with the report that the ledger sealed. No count is printed. Fo
 round, that round's reports are checked too, which runs every finalist in it.`,
 		Args: cobra.ExactArgs(1),
 	}
-	config, r := configFlag(cmd), timeoutFlag(cmd)
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, args []string, cfg *hospital.Config) error {
+	r := timeoutFlag(cmd)
+	return withConfig(cmd, func(args []string, cfg *hospital.Config) error {
 		return a.connectAs(cfg, cmd, r, func(ctx context.Context, c *cli.Connection) error {
 			status, err := cli.FindSubmission(ctx, c, args[0])
 			if err != nil {
@@ -162,13 +161,11 @@ round, that round's reports are checked too, which runs every finalist in it.`,
 			})
 		})
 	})
-	return cmd
 }
 
 func (a *app) doctorHospital() *cobra.Command {
 	cmd := &cobra.Command{Use: "hospital", Short: "Check a hospital's machine", Args: cobra.NoArgs}
-	config := configFlag(cmd)
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
+	return withConfig(cmd, func(_ []string, cfg *hospital.Config) error {
 		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes, cfg.Data)
 		if err != nil {
 			return err
@@ -183,7 +180,6 @@ func (a *app) doctorHospital() *cobra.Command {
 			doctor.Line(cmd.Context(), replies, cfg.Routes, nil, doctor.HospitalLine),
 		}, a.exclusions(cmd, cfg, replies)...))
 	})
-	return cmd
 }
 
 // exclusions finds the sets that the ledger keeps out of all further sums. It finds none for a hospital that is not admitted, or without members.
@@ -192,11 +188,7 @@ func (a *app) exclusions(cmd *cobra.Command, cfg *hospital.Config, replies []*do
 		return nil
 	}
 	_ = a.connectAs(cfg, cmd, &cli.Remote{Timeout: 5 * time.Second}, func(ctx context.Context, c *cli.Connection) error {
-		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: cfg.Name}})
-		if err != nil {
-			return err
-		}
-		record, err := view.Hospital(cfg.Name)
+		record, err := c.Hospital(ctx, cfg.Name)
 		for _, duty := range record.GetDuties() {
 			if why := enrolment.Exclusion(duty); why != "" {
 				found = append(found, doctor.Finding{Check: "exposure", Verdict: doctor.Warn, Detail: duty.Panel + ": " + why})

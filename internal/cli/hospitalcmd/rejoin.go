@@ -19,8 +19,8 @@ and run this on the node's machine. It succeeds once the ledger has it, and is s
 After a fork or a recovery, do so only if no score was lost: the ledger has forgotten what a lost one spent of the privacy budget.`,
 		Args: cobra.ExactArgs(1),
 	}
-	config, patience := configFlag(cmd), patienceFlag(cmd)
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, args []string, cfg *hospital.Config) error {
+	patience := patienceFlag(cmd)
+	return withConfig(cmd, func(args []string, cfg *hospital.Config) error {
 		cfg.Patience = patience()
 		wasRetired, err := enrolment.Rejoin(cmd.Context(), cfg, args[0])
 		if err != nil {
@@ -35,5 +35,4 @@ After a fork or a recovery, do so only if no score was lost: the ledger has forg
 			}
 		})
 	})
-	return cmd
 }

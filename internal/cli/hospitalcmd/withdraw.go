@@ -22,8 +22,8 @@ It is in force at once, and needs no member for that. It succeeds once any repor
 node's next routine memo has put the withdrawal on the ledger, sealed, where it outlasts this machine. That takes about
 a minute at most. It takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
 	}
-	config, patience := configFlag(cmd), waitFlag(cmd, enrolment.WithdrawalPatience, "wait for the withdrawal to be saved")
-	cmd.RunE = withConfig(config, func(cmd *cobra.Command, ids []string, cfg *hospital.Config) error {
+	patience := waitFlag(cmd, enrolment.WithdrawalPatience, "wait for the withdrawal to be saved")
+	return withConfig(cmd, func(ids []string, cfg *hospital.Config) error {
 		for i, id := range ids {
 			ids[i] = strings.TrimSpace(id)
 			if ids[i] == "" || strings.ContainsAny(ids[i], "\r\n") {
@@ -36,7 +36,7 @@ a minute at most. It takes all of them or none, and is safe to run again. With n
 			return err
 		}
 		if len(ids) > 0 {
-			defer a.Note("Keep their rows in the files of open challenges. Back up %s, and the list that it names as withdrawn.", *config)
+			defer a.Note("Keep their rows in the files of open challenges. Back up %s, and the list that it names as withdrawn.", cfg.Path)
 		}
 		for _, set := range withdrawals {
 			if set.Unchecked && set.Withdrawn > 0 {
@@ -54,5 +54,4 @@ a minute at most. It takes all of them or none, and is safe to run again. With n
 			}
 		})
 	})
-	return cmd
 }

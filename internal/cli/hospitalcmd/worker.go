@@ -66,7 +66,7 @@ func (a *app) workerAdd() *cobra.Command {
 is a file beside the settings. A running node follows it within seconds, and needs no restart.`,
 		Args: cobra.ExactArgs(2),
 	}
-	cmd.RunE = withConfig(configFlag(cmd), func(cmd *cobra.Command, args []string, cfg *hospital.Config) error {
+	return withConfig(cmd, func(args []string, cfg *hospital.Config) error {
 		status, err := hospital.AddWorker(cmd.Context(), cfg, hospital.Worker{Address: args[0], Key: args[1]})
 		if err != nil {
 			return err
@@ -75,12 +75,11 @@ is a file beside the settings. A running node follows it within seconds, and nee
 			fmt.Fprintf(w, "Added the worker at %s to %s: %s.\n", status.Address, cfg.WorkersPath(), describeWorker(status))
 		})
 	})
-	return cmd
 }
 
 func (a *app) workerRemove() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove ADDRESS", Short: "Stop using a worker", Args: cobra.ExactArgs(1)}
-	cmd.RunE = withConfig(configFlag(cmd), func(_ *cobra.Command, args []string, cfg *hospital.Config) error {
+	return withConfig(cmd, func(args []string, cfg *hospital.Config) error {
 		if err := hospital.RemoveWorker(cfg, args[0]); err != nil {
 			return err
 		}
@@ -88,12 +87,11 @@ func (a *app) workerRemove() *cobra.Command {
 			fmt.Fprintf(w, "Removed the worker at %s. It drops its test sets when it is stopped, or else in five minutes.\n", args[0])
 		})
 	})
-	return cmd
 }
 
 func (a *app) workerList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "Show the workers, and whether each answers", Args: cobra.NoArgs}
-	cmd.RunE = withConfig(configFlag(cmd), func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
+	return withConfig(cmd, func(_ []string, cfg *hospital.Config) error {
 		statuses, err := hospital.ListWorkers(cmd.Context(), cfg)
 		if err != nil {
 			return err
@@ -107,7 +105,6 @@ func (a *app) workerList() *cobra.Command {
 			}
 		})
 	})
-	return cmd
 }
 
 func describeWorker(s hospital.WorkerStatus) string {

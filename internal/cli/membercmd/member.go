@@ -277,11 +277,7 @@ func checkStillAdmitted(ctx context.Context, c *cli.Connection, motion *wire.Mot
 	switch to := motion.To.(type) {
 	case *wire.Motion_AdmitHospital:
 		name := to.AdmitHospital.Name
-		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: name}})
-		if err != nil {
-			return err
-		}
-		hospital, err := view.Hospital(name)
+		hospital, err := c.Hospital(ctx, name)
 		if hospital.GetRevoked() {
 			return wire.Refuse(wire.Reason_REASON_CONFLICT, "the key of %s has been revoked, for good; ask it for a card with a new key and another name", name)
 		}

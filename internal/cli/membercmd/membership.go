@@ -138,11 +138,7 @@ K is the challenge's min_hospitals, by default 5.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return a.approving(cmd, "revoked", func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
-		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: args[0]}})
-		if err != nil {
-			return nil, err
-		}
-		hospital, err := view.Hospital(args[0])
+		hospital, err := c.Hospital(ctx, args[0])
 		if err != nil {
 			return nil, err
 		}

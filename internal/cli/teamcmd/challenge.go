@@ -131,11 +131,7 @@ func absentFrom(ctx context.Context, c *cli.Connection, info *challengeInfo) ([]
 		if !slices.Contains(agenda.GetOwing(), name) {
 			return nil
 		}
-		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: name}})
-		if err != nil {
-			return err
-		}
-		hospital, err := view.Hospital(name)
+		hospital, err := c.Hospital(ctx, name)
 		if err != nil {
 			return err
 		}

@@ -36,8 +36,7 @@ type lending struct {
 	isLong    atomic.Bool
 	questions atomic.Int32
 
-	mu   sync.Mutex // guards the node's latest coin, which the report must have
-	coin *wire.Coin
+	coin atomic.Pointer[wire.Coin] // the node's latest, which the report must have
 }
 
 // lend has the worker compute a job, and returns the draft.
@@ -132,9 +131,7 @@ func (l *lending) answer(ctx context.Context, question *ww.Message, follows []by
 		return &ww.Message{Is: &ww.Message_Terms{Terms: spec}}, nil, err
 	case *ww.Message_WantCoin:
 		value, proof, err := c.TossCoin(ctx, is.WantCoin)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.coin = proof
+		l.coin.Store(proof)
 		return &ww.Message{Is: &ww.Message_Coin{Coin: value[:]}}, nil, err
 	case *ww.Message_WantSeed:
 		seed, err := l.Seed(ctx)
@@ -146,11 +143,10 @@ func (l *lending) answer(ctx context.Context, question *ww.Message, follows []by
 
 // finish takes only the results and the proof of inference from the worker.
 func (l *lending) finish(computed *ww.Computed, follows []byte) (*worker.Draft, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	coin := l.coin.Load()
 	results, proof, err := recordset.ParseResults(follows)
-	if err != nil || computed.IsSampled != (l.coin != nil) || (len(proof) > 0) != (l.Job().Form.Tally.Proof != nil) {
+	if err != nil || computed.IsSampled != (coin != nil) || (len(proof) > 0) != (l.Job().Form.Tally.Proof != nil) {
 		return nil, errors.New("the worker's result is not whole")
 	}
-	return &worker.Draft{Results: results, Inference: proof, Coin: l.coin}, nil
+	return &worker.Draft{Results: results, Inference: proof, Coin: coin}, nil
 }

@@ -68,7 +68,7 @@ func (m *Memory) testify(newest *wire.Certificate) (noFolder, noWitness error) {
 		if err := m.syncSeen(); err != nil {
 			return err, nil
 		}
-		return nil, beginWitness(m.site.Witness, testimony{heightOf(newest), newest})
+		return nil, durable.WritePrivate(m.site.Witness, testimony{heightOf(newest), newest}.line()) // which replaces the log, or makes it
 	}
 	defer file.Close()
 	var folder errgroup.Group

@@ -65,11 +65,7 @@ func (m *Memory) Answer(panel, name string, question []byte) error {
 
 // write replaces a file in the data folder. A crash leaves the old one or the new one.
 func (m *Memory) write(content []byte, names ...string) error {
-	path := filepath.Join(m.site.Data, filepath.Join(names...))
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, content, 0o600)
+	return durable.WritePrivate(filepath.Join(m.site.Data, filepath.Join(names...)), content)
 }
 
 // remove returns once a loss of power would not bring the file back.

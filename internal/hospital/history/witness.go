@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -67,14 +66,6 @@ func decodeCertificate(stored []byte) *wire.Certificate {
 }
 
 func heightOf(certificate *wire.Certificate) uint64 { return certificate.GetCheckpoint().GetHeight() }
-
-// beginWitness replaces the log, or makes it.
-func beginWitness(path string, t testimony) error {
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, t.line(), 0o600)
-}
 
 var errLongWitness = errors.New("the witness is due to be begun again")
 

@@ -231,8 +231,5 @@ func (c *Config) Joined() []Challenge {
 }
 
 func (c *Config) UsableCores() int {
-	if c.Cores == 0 {
-		return runtime.GOMAXPROCS(0)
-	}
-	return c.Cores
+	return cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
 }

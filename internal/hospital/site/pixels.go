@@ -87,11 +87,7 @@ func (s *Site) KeepPixels(panel string, first bool) error {
 }
 
 func (s *Site) writePixels(panel, text string) error {
-	path := filepath.Join(s.Data, pixelsFolder, panel)
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, []byte(text), 0o600)
+	return durable.WritePrivate(filepath.Join(s.Data, pixelsFolder, panel), []byte(text))
 }
 
 // mayHaveServedVersion1 reports whether a tally on the panel that began under version 1 of the rules is pending, or is among some published ones.

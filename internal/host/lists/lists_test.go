@@ -43,3 +43,10 @@ func TestANilMapTakesEntries(t *testing.T) {
 		t.Errorf("the maps are %v and %v", names, counts)
 	}
 }
+
+func TestSplitKeepsTheOrderOnBothSides(t *testing.T) {
+	odd, even := Split([]int{4, 7, 2, 9}, func(n int) bool { return n%2 == 1 })
+	if !slices.Equal(odd, []int{7, 9}) || !slices.Equal(even, []int{4, 2}) {
+		t.Errorf("got %v and %v", odd, even)
+	}
+}

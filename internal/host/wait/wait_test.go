@@ -2,7 +2,11 @@ package wait
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOnTakesOneValueOrGivesUp(t *testing.T) {
@@ -22,4 +26,21 @@ func TestOnTakesOneValueOrGivesUp(t *testing.T) {
 	if !On(t.Context(), values) {
 		t.Error("it did not see the channel closed")
 	}
+}
+
+func TestEachKeepsToItsLimitAndGoesOnAfterAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failure, began, done := errors.New("failed"), time.Now(), make([]string, 5)
+		err := Each([]string{"a", "b", "c", "d", "e"}, 2, func(i int, item string) error {
+			time.Sleep(time.Second)
+			done[i] = item
+			if i == 0 {
+				return failure
+			}
+			return nil
+		})
+		if took := time.Since(began); err != failure || strings.Join(done, "") != "abcde" || took != 3*time.Second {
+			t.Errorf("did %q in %v, and got %v", done, took, err)
+		}
+	})
 }

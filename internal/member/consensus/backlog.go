@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 )
 
 // A liar can give each member junk of its own, faster than that member's turns to propose take it away. If entries only
@@ -28,11 +30,7 @@ func (p *packer) inRotation(entries [][]byte, bringerOf func([]byte) string) [][
 		taken[bringer] += span
 	}
 	slices.SortStableFunc(all, func(a, b placed) int { return cmp.Compare(a.place, b.place) })
-	ordered := make([][]byte, len(all))
-	for i := range all {
-		ordered[i] = all[i].entry
-	}
-	return ordered
+	return lists.Map(all, func(p placed) []byte { return p.entry })
 }
 
 // nextBlock returns the entries that get the next block, of all that wait.

@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -84,14 +85,7 @@ func (n *Node) isHeard(id p2p.ID) bool {
 
 // draw returns up to count of the peers at random. It takes silent ones only if there are too few others.
 func draw(peers []p2p.ID, count int, isHeard func(p2p.ID) bool) []p2p.ID {
-	var heard, silent []p2p.ID
-	for _, i := range rand.Perm(len(peers)) {
-		if isHeard(peers[i]) {
-			heard = append(heard, peers[i])
-		} else {
-			silent = append(silent, peers[i])
-		}
-	}
+	heard, silent := lists.Split(lists.Pick(peers, rand.Perm(len(peers))), isHeard)
 	return append(heard, silent...)[:min(max(count, 0), len(peers))]
 }
 

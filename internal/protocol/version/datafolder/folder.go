@@ -20,10 +20,7 @@ func Mark(dir string, known uint32) error {
 	if found, err := readMark(dir, known); found == known || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(dir, markFile), fmt.Appendln(nil, known), 0o600)
+	return durable.WritePrivate(filepath.Join(dir, markFile), fmt.Appendln(nil, known))
 }
 
 // IsMarked reports whether a folder has the mark of exactly this version.

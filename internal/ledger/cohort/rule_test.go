@@ -151,6 +151,24 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 	}
 }
 
+// Any hospital that goes with a large one takes that one out of every sum from which it is absent itself.
+func TestAWidePanelSplitsALargeHospitalOffWithFewOthers(t *testing.T) {
+	r := Rule{K: 5, Records: zipf(250)}
+	for absent := range 20 {
+		least, smallest := r.Records[absent], 0
+		for ; smallest < 4 || 5*(least-r.Records[absent]-r.Records[250-smallest]) < 2*r.Records[absent]; smallest++ {
+			least += r.Records[249-smallest]
+		}
+		_, h, err := r.Choose(oneCell(250), allBut(absent))
+		if err != nil || !fair(r, h.Cells[0]) || !fair(r, h.Cells[1]) {
+			t.Fatalf("without %d: %v, %v", absent, h.Cells, err)
+		}
+		if out := h.Cells[1]; len(out)-1 > max(smallest*2/3, 4) || r.recordsOf(out) > least+least/10 {
+			t.Errorf("%d goes with %d others and %d records, where the %d smallest would make %d", absent, len(out)-1, r.recordsOf(out), smallest, least)
+		}
+	}
+}
+
 func TestChurnExposesNobody(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := Rule{K: rapid.IntRange(2, 5).Draw(t, "k"), Records: rapid.SliceOfN(sizes, 15, 40).Draw(t, "records")}

@@ -33,14 +33,39 @@ The benchmark overstates it. It does not wait for second scores if a fault has n
 
 | on 12 draws in virtual time, of 9,406 scores | apart at the end | ten minutes later | time with 95% of the teams in one ranking |
 | --- | --- | --- | --- |
-| today's rules | 1,927 | 519 | 73% |
+| the rules of that run | 1,927 | 519 | 73% |
 | an epoch once the gone cost a third of the tolerance, which took the half-year's coverage under 90% | 1,441 | 128 | 76% |
 | drop the gone once over 5% of the teams wait | 1,051 | 94 | 80% |
 | a first version of that, with second scores beside first ones, whose load is not modelled | 603 | 0 | 84% |
 | that version with a tolerance of a fifth, which weakens promise 2102 | 145 | 0 | 94% |
 
-None is in the rules yet. The third is on the branch `one-ranking-national`, and leaves the half-year's coverage as it is. Its first version let a debtor restart its own debt, against promise 2100.
+The third was taken. Of the last two, the one puts second scores before new work on machines that are already full, and the other weakens a promise.
 No choice of cells mends a score from which briefly absent hospitals alone take over a tenth.
+
+**The base now drops the gone once teams wait.** Teams can bring that on, so it takes two of them at least, makes no patch, and needs the fund that a return needs.
+It drops only what every score has lacked since, and each drop needs a hospital that is gone. A hospital that then returns can cost a second epoch, where it cost none.
+A debtor can make teams wait too, and twice got its own debt restarted, against promise 2100: by the drop itself, and then by an epoch for latecomers that the drop had made worthwhile.
+Each kept a rival unranked for 1 h 46 min with a patience of an hour. No epoch with a tolerance now restarts the debt of a hospital that the last base had.
+
+**On new draws that gained far less,** since most of the rest is in the cells. A large hospital was split off with up to 32 of the smallest, and the absence of any of those later took it out too.
+Among over 50 hospitals it now goes with the fewest others that leave out at most a tenth more records.
+
+| 36 draws, of 28,316 scores | apart at the end, from seeds 730005; 750001; 770001 | ten minutes later | teams ranked at the end | draws with 95% of them | seed 730005 itself: apart; teams of 230 |
+| --- | --- | --- | --- | --- | --- |
+| before | 1,932; 1,645; 2,224 | 1,506 | 88.8% | 20 | 687; 64 |
+| with the drop | 1,054; 1,561; 1,639 | 983 | 93.0% | 25 | 200; 212 |
+| and the fewest others, as it is now | 1,170; 775; 1,071 | 332 | 95.9% | 26 | 336; 180 |
+| the same, only in the place of over 8 | 1,175; 708; 1,017 | 278 | 96.3% | | |
+
+So ten draws in 36 still end with no one ranking, and the cells' change makes the real run's own draw worse. It was chosen on these draws, and on the half-year among 250:
+
+| seeds 1; 2 | coverage | in the last third | tallies for a submission | p99 to a rank |
+| --- | --- | --- | --- | --- |
+| before, and with the drop | 90.3%; 84.0% | 92.4%; 77.0% | 1.40; 1.43 | 4 h 26 min; 4 h 55 min |
+| as it is now | 90.8%; 92.7% | 92.8%; 92.5% | 1.19; 1.26 | 19 min; 1 h 25 min |
+| only in the place of over 8 | just under 90%; 92.1% | 92.3%; 91.4% | 1.28; 1.26 | 23 min; 2 h 26 min |
+
+Nothing changes among 40. The benchmark now also gives `teams_ranked_share`, which counts teams' bests at the end of the load.
 
 ## The rush on 40 hospitals
 

@@ -78,6 +78,8 @@ func (w *Worker) lingerOn(t *wire.Tally) time.Duration {
 		return 0
 	case t.Seal != nil:
 		return batchLinger
+	case linger == rushLinger:
+		return w.load.linger(linger)
 	}
 	return linger
 }

@@ -31,6 +31,7 @@ const (
 	// Slack is this part of the time that tallies have waited already, so it adds little to that.
 	slackPart    = 8
 	longestSlack = time.Second
+	lingerSlacks = 4
 
 	// longQueue is the length from which the repair loop leaves the queue's tallies alone.
 	longQueue = 128
@@ -312,6 +313,13 @@ func (l *load) slack() (own, most time.Duration) {
 		own = most
 	}
 	return own, most
+}
+
+// linger lengthens a wait for the hospitals that are at work on a tally. Behind a long queue their reports come seconds apart, and would
+// each pay for a batch, a remainder and a sync. The last report ends any such wait, so the score is no later for it.
+func (l *load) linger(least time.Duration) time.Duration {
+	_, most := l.slack()
+	return max(least, lingerSlacks*most)
 }
 
 // room returns nil if a new submission may join the queue, and otherwise says when to try again.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// groupLinger is how long a checked report waits for the rest of its tally, at most.
+	// groupLinger is how long a checked report waits for the rest of its tally, at most, unless the queue is long.
 	groupLinger = 700 * time.Millisecond
 	// A group this large is worth a sync by itself. It is also a small part of the hospitals' credit.
 	groupReports, groupBytes = 64, 4 << 20
@@ -62,7 +62,7 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	select {
 	case <-g.closed:
 	case <-g.crowded:
-	case <-time.After(groupLinger):
+	case <-time.After(w.load.linger(groupLinger)):
 	}
 	d.mu.Lock()
 	if d.group == g {

@@ -65,7 +65,7 @@ So ten draws in 36 still end with no one ranking, and the cells' change makes th
 | as it is now | 90.8%; 92.7% | 92.8%; 92.5% | 1.19; 1.26 | 19 min; 1 h 25 min |
 | only in the place of over 8 | just under 90%; 92.1% | 92.3%; 91.4% | 1.28; 1.26 | 23 min; 2 h 26 min |
 
-Nothing changes among 40. The benchmark now also gives `teams_ranked_share`, which counts teams' bests at the end of the load.
+Among 1,000, seed 1 now gives 91.6%, 89.6%, 1.26 and 2 h 40 min, where `ac2edfac` gave 85.4%, 83.8%, 1.49 and 4 h 46 min. Nothing changes among 40. The benchmark now also gives `teams_ranked_share`, which counts teams' bests at the end of the load.
 
 ## The rush on 40 hospitals
 

@@ -100,4 +100,4 @@ Passing over a [killed hospital](2027-01-10-a-killed-hospital.md) had no bound o
 ## Failed once
 
 In a whole run of the tests at `9200a18b`, under a load of about 130 on 32 cores, a hospital had not stopped 60 s after its members were all recovered from backups (`TestAHospitalCanJoinANewChallengeAfterADisaster`). Its logs were not kept, and 24 further runs passed.
-In the same run, `TestARunTakesTheSameTimeAndMemoryOnAnySides` measured 191 ms against 62, where it allows three times. Neither cause is shown.
+In the same run, `TestARunTakesTheSameTimeAndMemoryOnAnySides` measured 191 ms against 62, where it allows three times. Neither cause is shown, but the first is likely to be [F3901](bugs/F3901-a-late-block-voids-a-signed-plan.md).

@@ -157,7 +157,7 @@ func (p *recoveryPlan) write(w io.Writer) {
 	}
 	switch {
 	case p.Signatures >= p.Needed:
-		fmt.Fprintln(w, "\nA quorum has signed. The members now start the new generation by themselves; restart none until they are ready.")
+		fmt.Fprintln(w, "\nA quorum has signed. The members now start the new generation by themselves; restart none until they are ready.\nIf they stay stopped, run this again without --sign: a block that comes late voids a plan.")
 	case p.Signed:
 		fmt.Fprintf(w, "\nSigned. Other operators must run this too:\n  %s\n", command)
 	default:

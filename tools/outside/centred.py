@@ -147,7 +147,7 @@ def ranks_come_last_and_stay(h: History) -> Findings:
             if c["answer"].get("centred_round", {}).get("ended") or c["command"] == "final wait":
                 yield shown == listed and ended <= c["at"], f"{describe(h, c)}; it shows another ranking than the last, or before the last step"
             else:
-                yield not any("rank" in row for row in shown.values()), f"{describe(h, c)}; it shows a rank before the round has ended"
+                yield not any({"rank", "centred"} & row.keys() for row in shown.values()), f"{describe(h, c)}; it shows a rank or the figure for that before the round has ended"
 
 
 @promise("3403", "Each step has a receipt, and the last gives the ranking, which is the specification's mean of both rounds.")

@@ -1,11 +1,12 @@
 """Scenarios in which hospitals' operators enrol, change their minds and make mistakes, and the judge's check of what they withdraw."""
+from pathlib import Path
 from time import sleep
 
-from consortium import each, read, until, write
-from history import seconds
+from consortium import Consortium, each, read, until, write
+from history import History, seconds
 from lines import narrow
 from promises import first_sent, promise, whose
-from scenarios import SHARP_NOISE, churn, expect, scenario
+from scenarios import SHARP_NOISE, Clients, churn, expect, scenario
 from selftest import caught_by
 
 
@@ -108,12 +109,22 @@ def withdraw_with_a_backlog(c, clients, members, cut_for=5):
             sleep(8)
             mend = c.begin("cut_off", ["h0"])
             sleep(cut_for)  # in which whatever the members hold is counted
-        before = clients.progress()[1]
+        before = clients.call("consortium", "consortium", "show")["height"]
         write("h0/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = false\n"))
         mend()
         sleep(30)
-        c.history.write("backlog withdrawn", before=before, after=clients.progress()[1])
+        after = clients.call("consortium", "consortium", "show")["height"]
         rejoin(clients, "h0", "exact", settings)
+    clients.in_background(note_seals, c, clients, before, after)
+
+
+def note_seals(c: Consortium, clients: Clients, before: int, after: int) -> None:
+    """A score that was sealed before a withdrawal may be published after it, so it is the height of the seal that counts."""
+    from decryption import Receipt  # it needs the stubs
+    def height_of_seal(saved: dict) -> int:
+        clients.call("wait", "status", saved["submission"], "--wait", "--receipt", path := Path(f"receipts/backlog-{saved['tally']}.receipt"), waits=True, submission=saved["submission"])
+        return Receipt(path.read_bytes()).tally.seal.at.height
+    c.history.write("backlog withdrawn", before=before, after=after, seals=each(height_of_seal, clients.saved))
 
 
 @scenario
@@ -143,7 +154,8 @@ def enrolled_by_command(h):
 @promise("349", "Consent that is withdrawn in the settings holds at once, even at a hospital that is cut off.")
 def withdrawn_at_once(h):
     for e in h.of["backlog withdrawn"]:
-        yield e["before"] == e["after"] != 0, f"{e['before']} scores waited for a hospital when it withdrew, and {e['after']} once its line was mended"
+        yield not any(e["before"] < height <= e["after"] for height in e["seals"]) and max(e["seals"]) > e["after"], \
+            f"a hospital had withdrawn from height {e['before']} to {e['after']}, and the scores that needed it were sealed at {sorted(e['seals'])}"
     sent = first_sent(h)
     for e in h.of["withdrawal"]:
         until_then = h.of["consent given again"][0]["at"]
@@ -155,6 +167,12 @@ def withdrawn_at_once(h):
 @caught_by("302", "enrolment")
 def node_enrols_unasked(h):
     h.of["enrolled"][0]["shown"] = ["h0"]
+
+
+@caught_by("349", "withdrawn-in-a-blink")
+def a_queued_report_gets_through(h: History) -> None:
+    e = h.of["backlog withdrawn"][0]
+    e["seals"][0] = e["after"] = max(e["after"], e["before"] + 1)
 
 
 @caught_by("349", "withdrawals")

@@ -1,4 +1,6 @@
 """The search for what must stay in a hospital: in what members keep, in what teams were given, and at the other hospitals."""
+import functools
+import multiprocessing
 import os
 
 import numpy as np
@@ -31,6 +33,15 @@ def secrets(clients, scores):
     return needles
 
 
+def secrets_in(needles: dict[bytes, tuple[str, str]], path: str) -> list[tuple[str, str]]:
+    if not os.path.isfile(path):
+        return []
+    with open(path, "rb") as file:
+        content = file.read()
+    starts = {start for start in {needle[:9] for needle in needles} if start in content}  # all ids begin alike, so they take one pass
+    return [secret for needle, secret in needles.items() if needle[:9] in starts and needle in content]
+
+
 def search(clients, scores, blocks):
     consortium, needles = clients.consortium, secrets(clients, scores)
     with open("blocks", "wb") as file:
@@ -41,11 +52,14 @@ def search(clients, scores, blocks):
               "teams": under("teams", "state", "receipts") + ["blocks", "told-to-clients"], "hospitals": under(*consortium.hospitals)}
     for among, paths in places.items():
         found, at_home = [], 0
-        for path in filter(os.path.isfile, paths):
-            with open(path, "rb") as file:
-                content = file.read()
-            starts = {start for start in {needle[:9] for needle in needles} if start in content}  # all ids begin alike, so they take one pass
-            for hospital, what in (secret for needle, secret in needles.items() if needle[:9] in starts and needle in content):
+        look = functools.partial(secrets_in, needles)
+        if len(scores) > 1000:  # which can leave 50 GB
+            with multiprocessing.get_context("spawn").Pool() as pool:
+                held = pool.map(look, paths)
+        else:
+            held = map(look, paths)
+        for path, its in zip(paths, held):
+            for hospital, what in its:
                 if among == "hospitals" and path.startswith(f"{hospital}/"):
                     at_home += 1
                 else:

@@ -3,14 +3,16 @@
 Usage: study.py FOLDER, which is emptied, and keeps the study's files and its report.
 """
 
+import json
 import shutil
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pandas as pd
-from scipy.optimize import brentq
+from scipy.optimize import brentq, fsolve
 from scipy.special import expit, logit
 from sklearn.ensemble import HistGradientBoostingClassifier
 from sklearn.linear_model import LogisticRegression
@@ -20,9 +22,10 @@ from rehearsal import rehearsal
 from tables import vietnam
 
 THRESHOLD = 0.2
-# How far noise and bins may move a figure of half of the patients: five deviations of that noise, or more.
-TOLERANCES = {"auroc": 0.012, "calibration_slope": 0.15, "calibration_intercept": 0.06, "observed_to_expected": 0.04}
-OTHER_TOLERANCE = 0.02
+# How far bins alone may move a figure. That is the same in every run.
+BINS_MAY_MOVE = 0.005
+# How far noise may move a count, in the deviations that the score states. One run in a million passes that, at most.
+DEVIATIONS = 6.5
 
 
 def vendors_model(development: pd.DataFrame, features: list[str]) -> Callable[[pd.DataFrame], pd.Series]:
@@ -63,14 +66,53 @@ def in_the_clear(people: pd.DataFrame) -> dict[str, float]:
     }
 
 
-def judge(figures: pd.DataFrame, people: pd.DataFrame) -> None:
+def of_counts(counts: np.ndarray, risks: np.ndarray) -> pd.Series:
+    """The same figures from a count for each outcome and bin, which noise may have made negative."""
+    (negative, positive), both, log_odds = counts, counts.sum(0), logit(risks)
+
+    def misses(line: np.ndarray) -> Any:
+        return np.vander(log_odds, 2).T @ (positive - both * expit(np.polyval(line, log_odds)))
+
+    return pd.Series(
+        {
+            "auroc": positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum(),
+            "calibration_slope": fsolve(misses, [1, 0])[0],
+            "calibration_intercept": brentq(lambda shift: misses(np.array([1, shift]))[1], -5, 5),
+            "observed_to_expected": positive.sum() / (both @ risks),
+            "prevalence": positive.sum() / both.sum(),
+            "mean_risk": both @ risks / both.sum(),
+            "brier": (negative @ risks**2 + positive @ (1 - risks) ** 2) / both.sum(),
+            "sensitivity": positive[risks > THRESHOLD].sum() / positive.sum(),
+            "specificity": negative[risks <= THRESHOLD].sum() / negative.sum(),
+        }
+    )
+
+
+def account_for(shown: pd.Series, group: pd.DataFrame, bins: dict[str, Any], signed: dict[str, Any]) -> None:
+    """Splits each figure's error into what bins do and what noise does, and wants nothing left."""
+    risks, bin_of = np.array(bins["risks"]), np.searchsorted(bins["edges"], group.risk)
+    counts = np.array([np.bincount(bin_of[group.y == y], minlength=len(risks)) for y in (0, 1)])
+    by_bins = of_counts(counts, risks) - pd.Series(in_the_clear(group))
+    assert (by_bins.abs() < BINS_MAY_MOVE).all(), by_bins
+
+    noisy = np.array(signed["histogram"], float)
+    noise = (noisy - counts) / signed["sigma"]
+    assert abs(noise).max() < DEVIATIONS and abs(noise.sum()) < DEVIATIONS * noise.size**0.5, noise
+    if "records" in signed:  # the known total takes the noise's mean off
+        noisy -= (noisy.sum() - signed["records"]) / noisy.size
+    left = shown - of_counts(noisy, risks)
+    assert (left.abs() < 1e-6).all(), left
+
+
+def judge(figures: pd.DataFrame, score: dict[str, Any], people: pd.DataFrame) -> None:
+    tables = {"": score} | {table["value"]: table for table in score["subgroups"]}
     for subgroup, group in [("", people), *people.groupby("sex")]:
         exact = pd.Series(in_the_clear(group), name="in the clear")
         own = figures[figures.subgroup == subgroup].set_index("figure").loc[exact.index]
         compared = pd.concat([own[["value", "low", "high"]], exact], axis=1)
         print(f"\n{subgroup or 'everyone'}\n{compared.to_string(float_format='{:.4f}'.format)}")
         assert exact.between(own.low, own.high).all()
-        assert ((own.value - exact).abs() < exact.index.map(lambda name: TOLERANCES.get(name, OTHER_TOLERANCE))).all()
+        account_for(own.value, group, score["bins"], tables[subgroup]["signed"])
 
     curve = figures[figures.figure == "net_benefit"]
     exact = curve.risk.map(lambda at: (people.y - (1 - people.y) * at / (1 - at))[people.risk > at].sum() / len(people))
@@ -86,7 +128,8 @@ def main(folder: Path) -> None:
         score = team.submit(None, "visits", receipt=folder / "visits.receipt")
     print(score.proof.words)
     report = team.report(score.receipt, folder / "report")  # which needs no node
-    judge(pd.read_csv(report["csv"]).fillna({"subgroup": ""}), people)
+    figures = pd.read_csv(report["csv"]).fillna({"subgroup": ""})
+    judge(figures, json.loads(Path(report["json"]).read_text())["score"], people)
     print(f"\nThe report is {report['html']}")
 
 

@@ -14,7 +14,6 @@ import onnx.parser
 import pandas as pd
 import pytest
 from onnx.reference import ReferenceEvaluator
-from scipy.optimize import linear_sum_assignment
 from sklearn.datasets import load_digits
 from sklearn.metrics import confusion_matrix
 from sklearn.tree import DecisionTreeClassifier
@@ -70,12 +69,7 @@ def test_the_operators_that_pytorch_exports(digits: Consortium) -> None:
     for name in ["b1", "b2", "gain", "shift", "mean", "variance", *shapes]:
         weights = random.normal(0, 1 if name[0] in "wg" else 0.1, shapes.get(name, (8,))) + (name == "variance")
         model.graph.initializer.append(onnx.numpy_helper.from_array(weights.astype("float32"), name))
-    # A model whose classes fit the sample better in another order is stopped, so give these their best order.
-    outputs: Any = ReferenceEvaluator(model).run(None, {"x": IMAGES[TRAINING]})
-    _, order = linear_sum_assignment(confusion_matrix(DIGITS[TRAINING], outputs[0].argmax(axis=1)), maximize=True)
-    for last in (tensor for tensor in model.graph.initializer if tensor.name in ("w3", "b3")):
-        last.CopyFrom(onnx.numpy_helper.from_array(onnx.numpy_helper.to_array(last)[order], last.name))
-    outputs = ReferenceEvaluator(model).run(None, {"x": IMAGES[TEST]})
+    outputs: Any = ReferenceEvaluator(model).run(None, {"x": IMAGES[TEST]})
     predicted = outputs[0].argmax(axis=1)
     assert len(set(predicted)) > 2, "so few classes would hide a wrong answer"
     score = digits.teams[0].submit(model)

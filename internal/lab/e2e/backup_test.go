@@ -63,6 +63,31 @@ func TestOneBackupOfARunningMemberBringsEveryScoreBack(t *testing.T) {
 	c.audit()
 }
 
+// The ledger has gone on since the backup, and each member's witness knows that.
+func TestABackupBringsItsScoresBackBesideWitnessesOfLaterBlocks(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}, mayStop: true})
+	saved := c.submitAll(k.linears(0, 2)...)
+	c.scoreOver(5, saved...)
+	each(c.Hospitals, (*local.Node).Stop)
+	n := c.Members[0]
+	c.awaitReady(n)
+	c.backUp(n, "last")
+	c.grow(5)
+	each(c.Members, (*local.Node).Kill)
+	for _, n := range c.Members {
+		ok(t, os.RemoveAll(n.Data()))
+	}
+	ok(t, os.Rename(filepath.Join(c.Dir, "last"), n.Data()))
+	c.restart(c.Members...)
+	each(c.Members, c.awaitStopped)
+	c.recover()
+	c.forgetHistory() // as the guide has a team do, since it saw the blocks that were given up
+	c.scoreOver(5, saved...)
+	c.grow(1)
+	c.audit()
+}
+
 func TestABackupSaysWhatIsWrongWithIt(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})

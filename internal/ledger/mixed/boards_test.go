@@ -22,10 +22,10 @@ func (w *world) scoresOn(panel string) (scores []*wire.Tally) {
 	return scores
 }
 
-// checkSecondScore wants a cohort that is new to the submission, and is the base.
+// checkSecondScore wants a cohort that is new to the submission, and is ranked on the base.
 func (w *world) checkSecondScore(t *wire.Tally) {
 	panel := lt.Must(w.view.Panel(t.Panel))
-	if base := lt.Must(w.view.EpochsOf(panel.Challenge)).Current; !slices.Equal(t.Seal.Cohort, base.Seats) {
+	if base := lt.Must(w.view.EpochsOf(panel.Challenge)).Current; !isWithinTolerance(panel, base, t.Seal.Cohort) {
 		w.fail("a second score is not over the base", "tally %d on %v, and %v", t.Number, t.Seal.Cohort, base)
 	}
 	for _, earlier := range w.scoresOn(t.Panel) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/lists"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
@@ -18,14 +19,17 @@ import (
 // Faults do not change the winner. The world knows how good each model is at each hospital, and so which of a team's would rank it if all
 // had been scored over everyone. With exact counts, once the ledger is at rest, the board that readers see must rank the team by that one.
 
-const misled = "teams whose highest first score was not their best model's"
+const (
+	misled      = "teams whose highest first score was not their best model's"
+	carriedOver = "bests that a new epoch had to carry"
+)
 
 func TestFaultsDoNotChangeTheWinner(t *testing.T) {
 	playAll(t, kind{exact: true}, 12, []uint64{242111265989, 242111265990, 242111266000}, misled, "best scores that followed their board to fewer records")
 }
 
 func TestFaultsDoNotChangeTheWinnerWhereModelsSuitSomeHospitals(t *testing.T) {
-	playAll(t, kind{exact: true, specialists: true}, 6, nil, misled)
+	playAll(t, kind{exact: true, specialists: true}, 6, nil, misled, carriedOver)
 }
 
 func TestATeamWhoseFinalistIsSetAsideHoldsUpNoOthersRank(t *testing.T) {
@@ -67,7 +71,8 @@ func (w *world) bestsBy(panel string, merit func(first *wire.Tally) int64) map[s
 }
 
 // bests returns each team's best as if every hospital that can be in a sum had been in each. Where models suit some hospitals, the best depends
-// on the base, and only one model is carried to a new one. It is then the best on the board's base of those that were scored since that began.
+// on the base, and only one model is carried to a new one. It is then the best on the board's base of that one, which the world works out for itself,
+// those that have a score there, those that were published since it began, and those that have had no score on any base.
 func (w *world) bests(name string) map[string]*wire.Tally {
 	var everyone []uint32
 	for _, cell := range lt.Must(w.view.Panel(name)).Cells {
@@ -78,13 +83,58 @@ func (w *world) bests(name string) map[string]*wire.Tally {
 	}
 	base := lt.Must(w.view.EpochsOf(form.ChallengeOf(name))).GetRanked()
 	return w.bestsBy(name, func(first *wire.Tally) int64 {
-		if !slices.ContainsFunc(w.scoresOn(name), func(t *wire.Tally) bool {
-			return t.Result != nil && cmp.Or(t.Rescores, t.Number) == first.Number && (t.Seal.At.Height > base.Began.Height || slices.Equal(t.Seal.Cohort, base.Seats))
-		}) {
+		isCarried := slices.Contains(w.carried[name].bests[base.Epoch], first.Number)
+		if !isCarried && !w.isPartial(first) && !w.hasScoreOn(base, first) && first.Result.At.Height < base.Began.Height {
 			return 0
 		}
 		return w.meritOver(first, base.Seats)
 	})
+}
+
+func (w *world) hasScoreOn(base *wire.Base, first *wire.Tally) bool {
+	return slices.ContainsFunc(w.scoresOn(first.Panel), func(t *wire.Tally) bool {
+		return t.Result != nil && cmp.Or(t.Rescores, t.Number) == first.Number && slices.Equal(t.Seal.Cohort, base.Seats)
+	})
+}
+
+// carrying is what the world has seen of a panel's epochs.
+type carrying struct {
+	bases  []*wire.Base
+	ranked *wire.Base          // the board's base before this block
+	bests  map[uint32][]uint64 // by epoch, the submissions that ranked their teams when it began
+}
+
+// noteEpochs follows each block.
+func (w *world) noteEpochs() {
+	for _, spec := range w.specs {
+		name := form.TestPanel(spec.Name)
+		epochs, seen := state.Epochs.Get(w.view, name), w.carried[name]
+		if epochs == nil {
+			continue
+		}
+		if !slices.ContainsFunc(seen.bases, func(b *wire.Base) bool { return b.Epoch == epochs.Current.Epoch }) {
+			seen.bases = append(seen.bases, epochs.Current)
+			lists.Put(&seen.bests, epochs.Current.Epoch, w.bestsOn(name, seen.ranked))
+			w.events[carriedOver] += len(seen.bests[epochs.Current.Epoch])
+		}
+		seen.ranked = epochs.Ranked
+		w.carried[name] = seen
+	}
+}
+
+// bestsOn returns each team's best of the submissions that have a score on a base.
+func (w *world) bestsOn(panel string, base *wire.Base) (numbers []uint64) {
+	for _, best := range w.bestsBy(panel, func(first *wire.Tally) int64 {
+		if !w.hasScoreOn(base, first) {
+			return 0
+		}
+		return w.meritOver(first, base.Seats)
+	}) {
+		if w.hasScoreOn(base, best) {
+			numbers = append(numbers, best.Number)
+		}
+	}
+	return numbers
 }
 
 // boardOf returns what a reader makes of a challenge's rows, with merits for accuracies. Pairs have no rank, and are left out.
@@ -134,7 +184,7 @@ func (w *world) couldScoreAllAgain(panel string, teams int) bool {
 // checkBoards judges each board that has nothing left to do, unless its budget has run short. Merits here have no noise.
 func (w *world) checkBoards() {
 	for _, spec := range w.specs {
-		if spec.NoBoard {
+		if spec.NoBoard || w.wide { // within a tolerance, figures over different patients decide which model is carried
 			continue
 		}
 		name := form.TestPanel(spec.Name)
@@ -149,6 +199,7 @@ func (w *world) checkBoards() {
 				w.events[misled]++
 			}
 		}
+		w.holdToTheirParts(name, bests)
 		if wrong := w.misranked(w.boardOf(spec), bests); wrong != nil {
 			w.trace("%s is not ranked by %d on %s", wrong.Team, wrong.Number, name)
 			w.checkNoCohort(name, w.presentOn(name), "a team is not ranked by its best model")
@@ -160,6 +211,28 @@ func (w *world) checkBoards() {
 	}
 }
 
+// holdToTheirParts is for a team that has drawn its part of the fund, and whose best has had no score on any base.
+// That one waits for the close, and the best of those on the board's base must rank the team meanwhile.
+func (w *world) holdToTheirParts(panel string, bests map[string]*wire.Tally) {
+	for team, best := range bests {
+		if !w.hasDrawnItsPart(panel, team) || !w.isPartial(best) {
+			continue
+		}
+		w.events["teams whose best waits for the close"]++
+		delete(bests, team)
+		for _, number := range w.bestsOn(panel, state.Epochs.Must(w.view, panel).Ranked) {
+			if w.tally(number).Team == team {
+				bests[team] = w.tally(number)
+			}
+		}
+	}
+}
+
+// isPartial reports whether a submission has had no score on any base.
+func (w *world) isPartial(first *wire.Tally) bool {
+	return !slices.ContainsFunc(w.carried[first.Panel].bases, func(base *wire.Base) bool { return w.hasScoreOn(base, first) })
+}
+
 // noteResults follows each block. A result stands, even if a score that was held is then set aside and hands its share back.
 func (w *world) noteResults() {
 	for _, spec := range w.specs {
@@ -169,6 +242,19 @@ func (w *world) noteResults() {
 		} else if _, isNoted := w.emptyAtResult[panel]; !isNoted {
 			noise := w.challenge(panel).Spec.Noise
 			w.emptyAtResult[panel] = noise != nil && !w.canPay(panel, form.ShareOfBudget(noise), 1)
+			w.checkResult(panel)
+		}
+	}
+}
+
+// checkResult follows the block in which a result came. Only a first score that hospitals' claims hold may still be under way.
+// So no other tally can hand a share back, and an empty fund excuses no result that came too soon.
+func (w *world) checkResult(panel string) {
+	w.events["results"]++
+	for _, number := range slices.Concat(w.agenda.Collecting, w.agenda.Decrypting) {
+		t, progress := w.tally(number), lt.Must(w.view.Progress(number))
+		if t.Panel == panel && (t.Rescores != 0 || t.Seal != nil || !progress.Held || len(progress.Overran) == 0) {
+			w.fail("a result came before a score that was under way", "tally %d", number)
 		}
 	}
 }
@@ -193,15 +279,14 @@ func (w *world) noteKeyless() {
 func (w *world) misranked(b *board.Board, bests map[string]*wire.Tally) (wrong *wire.Tally) {
 	var due []*wire.Tally
 	for _, team := range slices.Sorted(maps.Keys(bests)) {
-		if w.canFollow(bests[team]) {
+		isOnBoard := slices.ContainsFunc(b.Groups[0].Scores, func(r board.Ranked) bool { return r.Team == team })
+		// The result may date from when a team had no key, and a new one does not move that.
+		if w.canFollow(bests[team]) && (isOnBoard || !w.keyless[[2]string{form.ChallengeOf(bests[team].Panel), team}]) {
 			due = append(due, bests[team])
 		}
 	}
 	for _, best := range due {
 		i := slices.IndexFunc(b.Groups[0].Scores, func(r board.Ranked) bool { return r.Team == best.Team })
-		if i < 0 && w.keyless[[2]string{form.ChallengeOf(best.Panel), best.Team}] {
-			continue // the result may date from when it had no key, and a new one does not move that
-		}
 		if (best.Proof != nil || !b.Groups[0].Proved) && (i < 0 || cmp.Or(b.Groups[0].Scores[i].Rescores, b.Groups[0].Scores[i].Tally) != best.Number) {
 			return best
 		}

@@ -33,3 +33,27 @@ With two, it is less than in a plain final with the template's ten on three of t
 - **The third withdrawal at one hospital** is refused, as the eleventh was. That hospital must then set `report = false`. The final goes on without it if a cohort is left, and if it leaves between the rounds, the spare ranks.
   An organiser who expects more leaves `centred_round` out, for a τ of 0.57 to 0.80 in place of 0.78 to 0.93.
 - **The noise and the weights** are as they were.
+
+On real nodes at `d6243acf`, with the template's terms, on one to three cores of a busy machine:
+
+| patients | τ of each run | mean (mark) |
+| --- | --- | --- |
+| SUPPORT, 7,105 | 0.92, 0.92, 0.94, 0.93, 0.90 | **0.92** (0.87) |
+| Vietnam, 5,000 | 0.78, 0.85, 0.83, 0.85, 0.79 | **0.82** (0.76) |
+| clinics, 8,586 | 0.76, 0.76, 0.79, 0.77, 0.79 | **0.78** (0.71) |
+| Vietnam, 20,000 | 0.92, and the rest were cut off for lack of time | (0.88) |
+
+The field with ten wild teams was not run.
+
+## The other promises that differ from version 3's
+| promise | what it lost | why |
+| --- | --- | --- |
+| 19 | 60 s whatever the bytes, and speeds over 1 Gbit/s | The first was planned. **The second is a miss:** a member moves [90 to 141 MB/s](2027-01-10-back-at-the-speed-of-the-line.md), whatever its line. |
+| 64, 87 | a score for entries that do not count in a sealed final, and no rank by a figure that is left out | That final scores one model of each team, and ranks them all. |
+| 104 | a wait for a brief restart | A first score goes out at once if it covers enough of those who are up. Its words now say that this takes over 50 hospitals. |
+| 304 | pending scores with no safe cohort | The stricter limit of 75% never gives way. |
+| 332 | outputs in another order than their team states | The guesses at an order are deleted. |
+| 522 | six commands | Each hospital accepts a page that `hospital check` writes. |
+| 524 | the cures | The search for coarser scales is deleted. |
+
+Promise 319 has its words on the first cell back. The rest are stronger, or changed with epochs, the migration, the queue's bound or the true statement of 28 and 81.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Checking counts as starved while it gets less than 1/starvedBelow of a core, or has a standing queue.
+	// Checking counts as starved while it gets less than 1/starvedBelow of a core, or twice that while tallies queue, or has a standing queue.
 	starvedBelow = 4
 	// A burst may starve it for a moment. What it lacked is forgotten over a few seconds.
 	toleratedLack = 200 * time.Millisecond
@@ -84,6 +84,9 @@ func (l *load) checked(reports int, needed, took, backlog time.Duration) {
 		l.window.checked += (growth - 1) * reports
 	}
 	lacked := took - starvedBelow*needed
+	if l.waited > standingQueue {
+		lacked = took - starvedBelow*needed/2
+	}
 	if backlog > standingQueue {
 		lacked = took
 	}

@@ -198,7 +198,7 @@ func TestOnlyAFullQueueTurnsSubmissionsAway(t *testing.T) {
 		{"another challenge's", true, false, map[string]int{"theirs": longestQueue}},
 	} {
 		l := &load{queue: longestQueue, panels: c.panels, waited: time.Hour}
-		l.checked(1, time.Second, 3*time.Second, 0)
+		l.checked(1, 2*time.Second, 3*time.Second, 0)
 		if c.starved {
 			l.checked(1, time.Millisecond, time.Minute, 0)
 		}

@@ -53,6 +53,7 @@ func (s *step) narrow(t *wire.Tally, hospitals int) (narrowed bool) {
 func (s *step) forgetReports(t *wire.Tally) {
 	progress := state.Progresses.Edit(s.View, state.NumberID(t.Number))
 	progress.Candidates, progress.Held = nil, false
+	delete(s.mostlyReported, t.Number)
 	if t.Rescores != 0 { // no hospital has kept it waiting so far
 		progress.ExcusedMs = s.At().TimeMs - t.Saved.TimeMs
 	}

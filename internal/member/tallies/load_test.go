@@ -240,3 +240,13 @@ func TestAMemberIsBusyAsCheckingTakesMoreOfItsCores(t *testing.T) {
 		})
 	}
 }
+
+func TestAThirdOfACoreStarvesAMemberOnlyWhileTalliesQueue(t *testing.T) {
+	for waited, want := range map[time.Duration]bool{0: false, time.Hour: true} {
+		l := &load{waited: waited}
+		l.checked(1, time.Second, 3*time.Second, 0)
+		if l.isStarved() != want {
+			t.Errorf("after a wait of %v, starved is %v", waited, !want)
+		}
+	}
+}

@@ -18,4 +18,4 @@ It takes back only reports of which nothing was sent, and its command waits for 
 **What still shows.** A report that waits unsent is held up for as long as its last step takes again, and may change places with the next.
 
 ## Tests
-`delivery.TestMembersSeeTheSameWhetherOrNotAPatientWithdraws` and `worker.TestAReportThatIsMadeAgainRepeatsNoCiphertext` fail without the fix. `delivery.TestAWithdrawalStopsEveryReportOfWhichNothingWasSent` guards the other side.
+`delivery.TestMembersSeeTheSameWhetherOrNotAPatientWithdraws` and `worker.TestAReportThatIsMadeAgainRepeatsNoCiphertext` fail without the fix. `delivery.TestAWithdrawalStopsEveryReportOfWhichNothingWasSent` guards the other side. It replaced `TestARecallStopsAReportThatIsOneShortOfAQuorum`, which wanted the very behaviour that showed a withdrawal.

@@ -3,7 +3,12 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
+
+// HaveSeen makes the client have seen a checkpoint just now, long after it last caught up.
+func (c *Client) HaveSeen(at *wire.Checkpoint) { c.advance(markOf(at)) }
 
 // TeachDownloads makes the client take downloads to last so long, as a run of slow answers would.
 func (c *Client) TeachDownloads(typical time.Duration) { c.downloads.typical.Store(int64(typical)) }

@@ -177,16 +177,16 @@ func (c *Client) advance(next mark) {
 
 // note moves what the client has seen on to a proved checkpoint, and reports whether it could.
 //
-// It cannot if they are of different generations, or if a rollback of whole disks would fit between the two.
-// One liar could otherwise pass on a checkpoint
-// of a forked history, and the honest members would then have no cause to refuse this client.
+// It cannot if they are of different generations, or if a rollback of whole disks would fit between the two. One liar could
+// otherwise pass on a checkpoint of a forked history, and the honest members would then have no cause to refuse this client.
+// Nor can it before the client has caught up once: a checkpoint that a recovery gave up would have them refuse it for good.
 func (c *Client) note(next mark) bool {
 	known, caughtUp := c.seen.Load(), c.caughtUp.Load()
 	// The wall clock counts too, since the other stands still while a machine sleeps.
 	lately := caughtUp != nil && max(time.Since(*caughtUp), time.Since(caughtUp.Round(0))) < noRestoreWithin
 	// A ledger's time that is ahead of the clocks stands still, and then says nothing of how much has passed.
 	near := known.timeMs != 0 && next.timeMs != 0 && next.timeMs-min(known.timeMs, known.madeMs) < noRestoreWithin.Milliseconds()
-	if known.Height == 0 || (known.generation == next.generation && (lately || near)) {
+	if known.generation == next.generation && (lately || near) {
 		c.advance(next)
 	}
 	return c.Height() >= next.Height

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -27,6 +28,8 @@ type scripted struct {
 	wireconnect.UnimplementedPublicServiceHandler
 	pick func(*wire.Query) (*lt.Consortium, error)
 	turn chan struct{} // since a test's ledger is for one goroutine
+
+	generation checkpoint.Generation
 }
 
 func (s scripted) Read(_ context.Context, request *wire.ReadRequest) (*wire.StateProof, error) {
@@ -36,7 +39,14 @@ func (s scripted) Read(_ context.Context, request *wire.ReadRequest) (*wire.Stat
 	if err != nil {
 		return nil, link.Send(err)
 	}
-	return c.StateProof(func(v *ledger.View) { _ = v.Answer(request.Query) }), nil
+	proof := c.StateProof(func(v *ledger.View) { _ = v.Answer(request.Query) })
+	if s.generation != nil {
+		at := proto.CloneOf(c.At)
+		at.Generation = s.generation.ID()
+		proof.Certificate = c.Certify(at)
+		proof.Certificate.Recoveries = s.generation
+	}
+	return proof, nil
 }
 
 func scriptedClient(t *testing.T, c *lt.Consortium, pick func(*wire.Query) (*lt.Consortium, error)) *client.Client {
@@ -115,9 +125,7 @@ func TestTimeThatStandsStillHidesNoFork(t *testing.T) {
 		return nil, wire.Refuse(wire.Reason_REASON_FORK, "the ledger has forked")
 	})
 	ahead := time.Now().Add(24 * time.Hour).UnixMilli()
-	if err := cl.Follow(t.Context(), &wire.Checkpoint{Height: 100, History: wire.Hash([]byte("lost")), TimeMs: ahead}); err != nil {
-		t.Fatal(err)
-	}
+	cl.HaveSeen(&wire.Checkpoint{Height: 100, History: wire.Hash([]byte("lost")), TimeMs: ahead})
 	err := cl.Follow(t.Context(), &wire.Checkpoint{Height: 900, History: wire.Hash([]byte("forked")), TimeMs: ahead + 800})
 	if wire.ReasonOf(err) != wire.Reason_REASON_FORK || cl.Height() != 100 {
 		t.Errorf("the client has moved to height %d with %v; did it ask the members? %t", cl.Height(), err, asked.Load())

@@ -65,11 +65,11 @@ func (c *Client) expect(ctx context.Context, team *identity.Key) *firstPlace {
 }
 
 // placeOf returns a submission's. It reads that after all if the first place failed, as when the call that asked for it has ended,
-// or if the team's submissions share one subject.
+// or if the team's submissions share one subject. A history that was given up could then give a number that is yet to come.
 func (f *firstPlace) placeOf(ctx context.Context, c *Client, team *identity.Key, spec *wire.ChallengeSpec, subject *wire.Subject) (*place, error) {
 	p, err := f.read()
 	if err != nil || spec.SealedFinal {
-		return c.nextPlace(ctx, team, subject, lookUpAnyAge)
+		return c.nextPlace(ctx, team, subject, lookUp)
 	}
 	return &place{c, team, subject, p.sequence, p.team}, nil
 }

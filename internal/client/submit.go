@@ -202,15 +202,13 @@ func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submis
 			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
 			if refusal.Day == submission.Day {
 				if err := life.lapsed(submission.ExpiresMs); err != nil {
-					return place.abandon(ctx, id, err)
+					return place.abandon(ctx, id, days, err)
 				}
 			}
 			submission.Day, days = refusal.Day, append(days, refusal.Day)
 			wait.For(ctx, backoff(failures))
-		case slices.ContainsFunc(days, place.mayHaveQuota):
-			return place.abandon(ctx, id, refusal)
 		default:
-			return nil, refusal
+			return place.abandon(ctx, id, days, refusal)
 		}
 		place, err = c.nextPlace(ctx, team, subject, lookUp)
 	}
@@ -218,13 +216,14 @@ func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submis
 }
 
 // abandon makes a submission void and returns its refusal, unless it has been saved meanwhile.
-func (p *place) abandon(ctx context.Context, id []byte, refusal error) (*Status, error) {
-	// A call's first number may be an old one, and an earlier call may have signed the present one.
+func (p *place) abandon(ctx context.Context, id []byte, days []uint32, refusal error) (*Status, error) {
+	// A call's first place may be old, or of a history that was given up, and an earlier call may have signed the present number.
 	present, err := p.client.nextPlace(ctx, p.author, p.subject, lookUp)
 	if err != nil {
 		return nil, unsettled(refusal, err)
 	}
-	if !p.canCount() && !present.canCount() {
+	hasQuota := slices.ContainsFunc(days, p.mayHaveQuota) || slices.ContainsFunc(days, present.mayHaveQuota)
+	if !hasQuota || (!p.canCount() && !present.canCount()) {
 		return nil, refusal
 	}
 	if err := present.useUp(ctx); err != nil {

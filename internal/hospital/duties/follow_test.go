@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -27,6 +28,7 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 	ht.WantError(t, identityfile.WriteKey(ht.Key, cfg.Key), "")
 	f := NewFollower(lt.Must(site.Open(cfg)), nil, nil)
 	defer f.site.Close()
+	f.site.Client.Remember(link.Seen{Height: 9}) // or it would ask the members before it took a first checkpoint
 
 	// stateProof shows a record that owes some tallies, and carries some of those.
 	stateProof := func(signer *identity.Key, height uint64, owed, carried []uint64) *wire.StateProof {

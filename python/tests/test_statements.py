@@ -526,3 +526,15 @@ def test_no_word_for_a_category_settles_the_gaps(up: Consortium, shape: Shape, o
     model, risks = fitted(encoded("habit", one_hot()), shape)
     refusal(up, model, "none for its gaps", own_categories={"habit": own})
     require_right(up, model, risks, own_categories={"habit": own | {None: "unknown"}})
+
+
+@pytest.mark.parametrize("own", [{"N/A": None}, {"N/A": None, None: "unknown"}])
+def test_a_category_that_was_read_as_a_gap_is_not_given_the_gaps_word(up: Consortium, own: dict[Any, Any]) -> None:
+    model, _ = fitted(encoded("habit", one_hot()), lambda t: as_pandas_reads("habit")(t.fillna({"habit": "unknown"})))
+    refusal(up, model, "as a gap, while the model also knows 'unknown'", own_categories={"habit": own})
+
+
+def test_a_word_beside_a_category_that_was_read_as_a_gap_may_be_another_categorys(up: Consortium) -> None:
+    model, risks = fitted(encoded("habit", one_hot()), lambda t: as_pandas_reads("habit")(t).replace({"pipe": "cigar"}))
+    require_right(up, model, risks, own_categories={"habit": {"N/A": None, "pipe": "cigar"}})
+    up.teams[0].check(model, own_categories={"habit": {"N/A": None, None: None}})

@@ -92,6 +92,13 @@ def find(
                 f"own_categories has words for {name}, and none for its gaps, while the model knows "
                 f"{_listed(strangers)}. Add None: with its word or code for a gap, or None: None if it has none"
             )
+        is_merged = any(pd.isna(word) for category, word in stated.items() if category is not None)
+        left_over = [word for word in strangers if word not in map(stated.get, categories)]
+        if may_be_missing and has_gap and is_merged and left_over and not pd.isna(stated.get(None, "")):
+            return words, (
+                f"own_categories has a category of {name} as a gap, while the model also knows {_listed(left_over)}. "
+                "If that is the gaps' word, fit it again with the category under its name. If not, add None: None"
+            )
         return words, None
     # Numbers of its own may be the challenge's, moved up or down, even if it lacks none.
     if strangers and (lacked or not is_text):

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/binary"
@@ -105,10 +106,7 @@ func (p *python) end(err error) error {
 	if err == nil {
 		return nil
 	}
-	said := strings.TrimSpace(p.said.String())
-	if said == "" {
-		said = err.Error()
-	}
+	said := cmp.Or(strings.TrimSpace(p.said.String()), err.Error())
 	return fmt.Errorf("its trial in %s broke off (%v): %.500s", p.cmd.Path, p.cmd.ProcessState, said[strings.LastIndex(said, "\n")+1:])
 }
 

@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -89,12 +90,7 @@ func (s Seats) SignOfLife() (shortest time.Duration) {
 
 // MayProve reports whether any report can need a proof of inference.
 func (s Seats) MayProve() bool {
-	for _, seat := range s {
-		if seat.Set.Integers != nil {
-			return true
-		}
-	}
-	return false
+	return s.have(func(seat *Seat) bool { return seat.Set.Integers != nil })
 }
 
 // TestSets returns the sets on which models are scored.
@@ -109,19 +105,13 @@ func (s Seats) TestSets() (sets []*recordset.Set) {
 
 // allowWithdrawals reports whether the terms and the size of any set that is ready let a patient withdraw. Those are public.
 func (s Seats) allowWithdrawals() bool {
-	for _, seat := range s {
-		if seat.Frozen && seat.Set.MostWithdrawn() > 0 {
-			return true
-		}
-	}
-	return false
+	return s.have(func(seat *Seat) bool { return seat.Frozen && seat.Set.MostWithdrawn() > 0 })
 }
 
 func (s Seats) anyIsDamaged() bool {
-	for _, seat := range s {
-		if seat.Set.IsDamaged() {
-			return true
-		}
-	}
-	return false
+	return s.have(func(seat *Seat) bool { return seat.Set.IsDamaged() })
+}
+
+func (s Seats) have(isWanted func(*Seat) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), isWanted)
 }

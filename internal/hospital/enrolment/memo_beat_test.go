@@ -22,3 +22,11 @@ func TestAMemoThatALiarHasDelayedMissesNoBeat(t *testing.T) {
 		}
 	}
 }
+
+// C3761.
+func TestAWithdrawalOutwaitsASkippedBeatAndADelayedMemo(t *testing.T) {
+	began := time.Date(2030, 1, 1, 0, 0, 31, 0, time.UTC)
+	if waits := untilBeat(began, began) + triesByOne*site.AskTimeout; waits > WithdrawalPatience {
+		t.Errorf("it is saved after %v, and the command waits %v", waits, WithdrawalPatience)
+	}
+}

@@ -16,8 +16,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 )
 
-// WithdrawalPatience is how long a withdrawal waits to be saved, unless it is told otherwise. An idle node's next memo comes well within it.
-const WithdrawalPatience = 2 * memoEvery
+// WithdrawalPatience is how long a withdrawal waits to be saved, unless it is told otherwise. It allows for a beat that is passed over, and then for tries that a liar drops.
+const WithdrawalPatience = 5 * memoEvery / 2
 
 // Withdrawal is how many patients have withdrawn from one set.
 type Withdrawal struct {

@@ -1,10 +1,10 @@
 package tallies
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -12,9 +12,9 @@ import (
 // Reports cost less together, so each waits a little for those of its tally that are expected soon.
 // It waits for no hospital that the ledger has stopped waiting for, since that alone would delay the score.
 
-// absentSeats returns, for each seat, whether the ledger has stopped waiting for it.
-func absentSeats(v *ledger.View, panel string, seats []*wire.Seat) ([]bool, error) {
-	challenge, err := v.Challenge(form.ChallengeOf(panel))
+// absentSeats returns, for each seat, whether the ledger has stopped waiting for it, or never asked it, like a latecomer that is in no cell.
+func absentSeats(v *ledger.View, t *wire.Tally, spec *wire.ChallengeSpec, seats []*wire.Seat) ([]bool, error) {
+	progress, err := v.Progress(t.Number)
 	if err != nil {
 		return nil, err
 	}
@@ -28,8 +28,10 @@ func absentSeats(v *ledger.View, panel string, seats []*wire.Seat) ([]bool, erro
 		if err != nil {
 			return nil, err
 		}
-		duty := ledger.DutyOn(hospital, panel)
-		absent[i] = duty == nil || duty.Missed || hospital.Disconnected || ledger.Absent(hospital, duty, challenge.Spec, identity.Faulty(len(roster.Members)))
+		duty := ledger.DutyOn(hospital, t.Panel)
+		_, owes := slices.BinarySearch(duty.GetOwed(), t.Number)
+		isUnasked := t.Seal == nil && !owes && ledger.Counted(progress, uint32(i)) == nil
+		absent[i] = duty == nil || isUnasked || duty.Missed || hospital.Disconnected || ledger.Absent(hospital, duty, spec, identity.Faulty(len(roster.Members)))
 	}
 	return absent, nil
 }
@@ -79,7 +81,7 @@ func (w *Worker) lingerOn(t *wire.Tally) time.Duration {
 	case t.Seal != nil:
 		return batchLinger
 	case linger == rushLinger:
-		return w.load.linger(linger)
+		return w.load.linger(linger, d.stall)
 	}
 	return linger
 }

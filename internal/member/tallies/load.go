@@ -32,6 +32,8 @@ const (
 	slackPart    = 8
 	longestSlack = time.Second
 	lingerSlacks = 4
+	// A linger is at most this part of the stall time.
+	stallPart = 12
 
 	// longQueue is the length from which the repair loop leaves the queue's tallies alone.
 	longQueue = 128
@@ -320,9 +322,10 @@ func (l *load) slack() (own, most time.Duration) {
 
 // linger lengthens a wait for the hospitals that are at work on a tally. Behind a long queue their reports come seconds apart, and would
 // each pay for a batch, a remainder and a sync. The last report ends any such wait, so the score is no later for it.
-func (l *load) linger(least time.Duration) time.Duration {
+// The leases of those who have reported run meanwhile, so it takes only a small part of the stall time.
+func (l *load) linger(least, stall time.Duration) time.Duration {
 	_, most := l.slack()
-	return max(least, lingerSlacks*most)
+	return max(least, min(lingerSlacks*most, stall/stallPart))
 }
 
 // room returns nil if a new submission may join the queue, and otherwise says when to try again.

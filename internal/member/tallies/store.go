@@ -62,7 +62,7 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	select {
 	case <-g.closed:
 	case <-g.crowded:
-	case <-time.After(w.load.linger(groupLinger)):
+	case <-time.After(w.load.linger(groupLinger, d.stall)):
 	}
 	d.mu.Lock()
 	if d.group == g {

@@ -23,12 +23,13 @@ type tallyState struct {
 	tallyRef
 	owner   fair.Owner // of its memory and its turns
 	key     *tally.Key
-	attempt form.Attempt // of every report that it holds
-	width   uint32       // of the noise in every report that it holds
-	counts  int          // how many the tally decrypts
-	centred bool         // they are likely to be near half their bounds
-	panel   []*wire.Seat // as it was when this state began; only its hospitals' names are read
-	absent  []bool       // by seat: the ledger had stopped waiting for it by then
+	attempt form.Attempt  // of every report that it holds
+	width   uint32        // of the noise in every report that it holds
+	counts  int           // how many the tally decrypts
+	centred bool          // they are likely to be near half their bounds
+	panel   []*wire.Seat  // as it was when this state began; only its hospitals' names are read
+	absent  []bool        // by seat: the ledger had stopped waiting for it by then, or had not asked it
+	stall   time.Duration // that of its challenge
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -158,12 +159,16 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 	if err != nil {
 		return nil, err
 	}
-	absent, err := absentSeats(v, t.Panel, panel.Seats)
+	challenge, err := v.Challenge(form.ChallengeOf(t.Panel))
+	if err != nil {
+		return nil, err
+	}
+	absent, err := absentSeats(v, t, challenge.Spec, panel.Seats)
 	if err != nil {
 		return nil, err
 	}
 	return &tallyState{
-		panel: panel.Seats, absent: absent, forgotten: make([]bool, len(panel.Seats)),
+		panel: panel.Seats, absent: absent, forgotten: make([]bool, len(panel.Seats)), stall: time.Duration(challenge.Spec.StallMs) * time.Millisecond,
 
 		tallyRef:    tallyRef{t.Number, t.Id},
 		owner:       fair.Owner{form.ChallengeOf(t.Panel), t.Team},

@@ -639,7 +639,7 @@ def start_of_epoch(h: History, again: dict) -> float:
 
 def led_its_team(h, again, earlier):
     """Whether, as a second score's epoch began, its model was its team's best over the widest cohort that it had had."""
-    began = start_of_epoch(h, again)
+    began = start_of_epoch(h, again) if any(revoked(h) & set(s["hospitals"]) for s in earlier) else seconds(again["saved"])
     figure = next(board["answer"]["rank_by"] for board in h.last_boards if board["challenge"] == again["challenge"])
     rivals = [s for s in h.last_scores.values() if (s["team"], s["challenge"], s["final"]) == (again["team"], again["challenge"], False)
               and whose(s) != whose(again) and not is_pair(h, s) and seconds(s["published"]) < began]
@@ -664,7 +664,7 @@ def second_scores(h):
         yield sound and (cohort >= h.everyone(score) or is_near or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
         before = [s for s in h.last_scores.values() if whose(s) == whose(score) and not s["final"] and s["tally"] < score["tally"]]
         was_partial = all(h.everyone(score) - revoked(h) - gone - set(s["hospitals"]) for s in before)
-        was_partial |= any(seconds(s["published"]) >= start_of_epoch(h, score) for s in before if is_first(s))  # it was sealed over the last base, and published on this one
+        was_partial |= any(seconds(s["published"]) >= start_of_epoch(h, score) for s in before if is_first(s) and revoked(h) & set(s["hospitals"]))  # it was sealed over the last base, and published on this one
         if sound and not was_partial and any(score["records"] < s["records"] for s in before):
             yield led_its_team(h, score, before), f"{name}, with fewer records, though its team had a better model"
             narrower[score["team"], score["challenge"], cohort] += 1

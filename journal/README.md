@@ -280,3 +280,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [slow-reads-and-small-batches](2027-01-10-slow-reads-and-small-batches.md) | what a reader held for a score, and why a member's batches shrank in a burst |
 | [the-last-eased-judges](2027-01-10-the-last-eased-judges.md) | the tests that were still eased, the strictness that they got back, and why two scenarios of version 3 failed |
 | [the-last-changes-checked](2027-01-10-the-last-changes-checked.md) | an independent reading of the shared helpers, the ranking, the waits and seven fixes |
+| [the-last-check-of-version-4](2027-01-10-the-last-check-of-version-4.md) | the whole outside check on the frozen code, each breach with its cause, and the runs at scale |

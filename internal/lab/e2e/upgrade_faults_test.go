@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -84,6 +85,42 @@ func TestAnUpgradeFromVersion1SurvivesDrawnFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+// O7750. Its trust file names earlier rules, and no other member that is still in office.
+func TestTheLastFounderOfVersion1ComesBackOnAnEmptyDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a whole consortium")
+	}
+	takeRoom(t)
+	s := unpackConsortium(t, "../golden/testdata/consortium-v1")
+	s.asOriginals()
+	c, err := local.Load(filepath.Join(s.dir, "consortium"), ledgertest.Must(plainBinary()))
+	ok(t, err)
+	defer c.Close()
+	last, leavers := c.Members[0], slices.Clone(c.Members[1:])
+	ok(t, upgradeAndGrow(s.ctx, c))
+	removal := &wire.Change{Roster: c.Client.Trust().Epoch(), Threshold: uint32(identity.Quorum(4))}
+	for _, n := range leavers {
+		removal.Remove = append(removal.Remove, n.Name)
+	}
+	slices.Sort(removal.Remove)
+	ok(t, c.Change(s.ctx, removal))
+	for slices.ContainsFunc(leavers, func(n *local.Node) bool { return n.PID() != 0 }) {
+		s.pause()
+	}
+
+	last.Kill()
+	ok(t, errors.Join(os.RemoveAll(last.Data()), os.Remove(last.Log()), last.Start()))
+	for timesInLog(last, "has joined the ledger") == 0 {
+		if timesInLog(last, "the upgrade waits") > 5 {
+			t.Fatal("it still waits for the founders that have left")
+		}
+		s.pause()
+	}
+	// From here on, every block needs it.
+	c.Members[len(c.Members)-1].Kill()
+	ok(t, c.Client.Invite(s.ctx, c.Challenges[0].Name, identity.NewKey().TeamCard("latecomer")))
 }
 
 func upgradeAndGrow(ctx context.Context, c *local.Consortium) error {

@@ -7,19 +7,16 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
-// upgradeRequestBytes fits the names of every member that an operator could leave out.
-const upgradeRequestBytes = 32 << 10
-
 // UpgradeHandler serves a member whose ledger has yet to be upgraded. Every call that has no part in that is told what the upgrade waits for.
 func UpgradeHandler(u *recovery.Upgrade) http.Handler {
-	_, handler := wireconnect.NewRecoveryServiceHandler(upgradeAPI{upgrade: u}, link.Reading(upgradeRequestBytes), connect.WithInterceptors(errorCodes{}))
+	_, handler := wireconnect.NewRecoveryServiceHandler(upgradeAPI{upgrade: u}, connect.WithConditionalHandlerOptions(readLimit), connect.WithInterceptors(errorCodes{}))
 	mux := http.NewServeMux()
 	mux.Handle(wireconnect.RecoveryServiceGetUpgradeProcedure, handler)
+	mux.Handle(wireconnect.RecoveryServiceIntroduceProcedure, handler)
 	mux.Handle(wireconnect.RecoveryServiceRecoverProcedure, only(handler, func(ctx context.Context) error { return checkOperator(ctx, u.Key) }))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { writeError(w, r, u.Problem()) })
 	return mux
@@ -32,6 +29,11 @@ type upgradeAPI struct {
 
 func (api upgradeAPI) GetUpgrade(context.Context, *wire.Empty) (*wire.Standing, error) {
 	return api.upgrade.Standing(), nil
+}
+
+func (api upgradeAPI) Introduce(_ context.Context, news *wire.Handovers) (*wire.Empty, error) {
+	api.upgrade.Learn(news.Handovers)
+	return new(wire.Empty), nil
 }
 
 func (api upgradeAPI) Recover(ctx context.Context, request *wire.RecoverRequest) (*wire.RecoveryStatus, error) {

@@ -3,13 +3,13 @@ package recovery
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -33,17 +33,20 @@ func (r *Recovery) Waiting(context.Context) error {
 
 // Introduced takes handovers from anyone, and starts the member again if they lead to newer members.
 func (r *Recovery) Introduced(handovers []*wire.Handover) {
-	// Each that is known already could cost a quorum's signatures, and the first false one ends the check.
-	epoch := r.Membership.Trust().Epoch()
-	handovers = slices.DeleteFunc(handovers, func(h *wire.Handover) bool { return h.GetChange().GetRoster() < epoch })
-	for i, handover := range handovers {
-		if handover.Change.GetRoster() != epoch+uint32(i) {
-			return
-		}
-	}
-	if err := r.learn(handovers); err != nil {
+	if err := r.learn(following(r.Membership.Trust(), handovers)); err != nil {
 		r.Fail(err)
 	}
+}
+
+// following returns the handovers that claim to go on, one by one, from where a trust file ends.
+// Each that is known already could cost a quorum's signatures, and the first false one ends the check.
+func following(trust *identity.Trust, handovers []*wire.Handover) (next []*wire.Handover) {
+	for _, handover := range handovers {
+		if handover.GetChange().GetRoster() == trust.Epoch()+uint32(len(next)) {
+			next = append(next, handover)
+		}
+	}
+	return next
 }
 
 // Introduce sends the handovers to silent peers at intervals, until ctx ends.

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
@@ -75,21 +76,20 @@ func OpenUpgrade(c UpgradeConfig) (*Upgrade, error) {
 		return nil, err
 	}
 	u.trust, err = u.trust.Extend(old.standing.Handovers)
-	if err != nil {
-		return nil, err
-	}
-	return u, u.meet()
+	return u, err
 }
 
-// meet needs mu, once others can call.
-func (u *Upgrade) meet() error {
+// meet links this member to the newest roster that it knows, and returns that.
+func (u *Upgrade) meet() (*wire.Roster, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	var peers []*wire.Member
 	for _, member := range u.trust.Latest().Members {
 		if !bytes.Equal(member.Card.Key, u.Key.Public()) {
 			peers = append(peers, &wire.Member{Id: member.Id, Card: u.trust.Card(member)})
 		}
 	}
-	return u.Peers.Meet(u.trust.ID, peers)
+	return u.trust.Latest(), u.Peers.Meet(u.trust.ID, peers)
 }
 
 // Known returns the trust file, with the handovers that this member has heard of.
@@ -149,10 +149,14 @@ func (u *Upgrade) Run(ctx context.Context) error {
 
 // survey asks the newest roster that anyone can prove. A member that has upgraded has a standing with no head.
 func (u *Upgrade) survey(ctx context.Context) (*survey, error) {
+	roster, err := u.meet()
+	if err != nil {
+		return nil, err
+	}
 	asking, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var (
-		s     = &survey{roster: u.Known().Latest(), own: u.Standing(), standings: map[uint32]*wire.Standing{}}
+		s     = &survey{roster: roster, own: u.Standing(), standings: map[uint32]*wire.Standing{}}
 		mu    sync.Mutex
 		calls sync.WaitGroup
 	)
@@ -162,7 +166,8 @@ func (u *Upgrade) survey(ctx context.Context) (*survey, error) {
 			if err != nil {
 				return
 			}
-			if trust, err := u.Known().Extend(standing.Handovers); err == nil && upgradeIn(standing.Recoveries, trust) != nil {
+			u.Learn(standing.Handovers)
+			if upgradeIn(standing.Recoveries, u.Known()) != nil {
 				cancel() // no other answer can matter
 			}
 			mu.Lock()
@@ -174,26 +179,21 @@ func (u *Upgrade) survey(ctx context.Context) (*survey, error) {
 	if self := identity.MemberByKey(s.roster, u.Key.Public()); self != nil {
 		s.standings[self.Id] = s.own
 	}
-	newer, err := u.learn(s)
-	if newer && err == nil {
+	if u.Known().Epoch() > roster.Epoch {
 		return u.survey(ctx)
 	}
-	return s, err
+	return s, nil
 }
 
-// learn passes over false handovers, which are that peer's lie.
-func (u *Upgrade) learn(s *survey) (newer bool, _ error) {
+// Learn takes handovers from anyone, and passes over those that do not follow from the trust file. The next survey asks the members that they lead to.
+func (u *Upgrade) Learn(handovers []*wire.Handover) {
+	known := u.Known()
+	trust, err := known.Extend(following(known, handovers))
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for _, other := range s.standings {
-		if trust, err := u.trust.Extend(other.Handovers); err == nil {
-			u.trust = trust
-		}
+	if err == nil && trust.Epoch() > u.trust.Epoch() {
+		u.trust = trust
 	}
-	if u.trust.Epoch() == s.roster.Epoch {
-		return false, nil
-	}
-	return true, u.meet()
 }
 
 // upgradeIn returns a generation as far as its upgrade, if it has one and that is truly signed.
@@ -248,7 +248,10 @@ func (u *Upgrade) signIfSafe(s *survey) (waiting, _ error) {
 	before := checkpoint.Generation(holder.Recoveries)
 	plan.NothingLost = before.BaseHeight() != plan.Base.Height || !before.MayHaveLost(identity.Faulty(len(s.roster.Members)))
 	signed := &wire.Standing{Plan: plan, Signature: ed25519.Sign(u.Key.Signer(), checkpoint.PlanID(plan))}
-	if err := u.storeSignature(signed); err != nil {
+	if err := u.shutOutEarlierPrograms(); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(filepath.Join(u.Dir, signatureFile), wire.Encode(signed), 0o600); err != nil {
 		return nil, err
 	}
 	u.Log.Info("this member has signed the upgrade; earlier programs cannot open its folder again", "base", plan.Base.Height)

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
@@ -140,13 +139,6 @@ func (unheard) Send(uint32, *wire.GossipMessage) {}
 // shutOutEarlierPrograms must come before any signature is shown, which says that this member will run no further block of theirs.
 func (u *Upgrade) shutOutEarlierPrograms() error {
 	return datafolder.Mark(u.Dir, version.MemberData)
-}
-
-func (u *Upgrade) storeSignature(signed *wire.Standing) error {
-	if err := u.shutOutEarlierPrograms(); err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(u.Dir, signatureFile), wire.Encode(signed), 0o600)
 }
 
 // storedSignature returns nil for a folder that is a copy, since it cannot answer for what its member has done since.

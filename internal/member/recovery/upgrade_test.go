@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -173,5 +174,37 @@ func TestTheCureForADamagedOldLedgerNamesItAndNotItsCopy(t *testing.T) {
 	}
 	if _, err := os.Stat(filepath.Join(m.dirs[0], restoringDir)); err == nil {
 		t.Error("the copy is left in the folder")
+	}
+}
+
+// O7750. Anyone may bring handovers.
+func TestAnUpgradeBelievesOnlyHandoversThatFollowFromItsTrustFile(t *testing.T) {
+	c, peers := lt.New(4), new(membertest.Peers)
+	u := &Upgrade{UpgradeConfig: UpgradeConfig{Key: c.Member(0), Peers: peers}, trust: c.Trust}
+	later := c.Clone()
+	later.Change(later.Replacement(3, 4))
+	later.Change(later.Replacement(2, 5))
+	chain := later.Certify(later.At).Handovers
+	forged, short := proto.CloneOf(chain[0]), proto.CloneOf(chain[0])
+	forged.Endorsements[0].Signature[0] ^= 1
+	short.Endorsements = short.Endorsements[1:]
+	for _, step := range []struct {
+		name      string
+		handovers []*wire.Handover
+		peers     []uint32
+	}{
+		{"an empty one", []*wire.Handover{{}}, []uint32{1, 2, 3}},
+		{"a false signature", []*wire.Handover{forged, chain[1]}, []uint32{1, 2, 3}},
+		{"less than a quorum", []*wire.Handover{short}, []uint32{1, 2, 3}},
+		{"the second alone", chain[1:], []uint32{1, 2, 3}},
+		{"the first piece", chain[:1], []uint32{1, 2, 4}},
+		{"the second piece", chain[1:], []uint32{1, 4, 5}},
+		{"the first again", chain[:1], []uint32{1, 4, 5}},
+	} {
+		u.Learn(step.handovers)
+		lt.Must(u.meet())
+		if !slices.Equal(peers.Met(), step.peers) {
+			t.Errorf("after %s it asks %v, and not %v", step.name, peers.Met(), step.peers)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -89,6 +90,8 @@ func unpackConsortium(t *testing.T, folder string) *storedConsortium {
 	defer archive.Close()
 	tar := s.command("tar -x --no-same-owner")
 	tar.Stdin = archive
+	runtime.LockOSThread() // as in start
+	defer runtime.UnlockOSThread()
 	if said, err := tar.CombinedOutput(); err != nil {
 		t.Fatalf("unpacking %s: %v\n%s", folder, err, said)
 	}

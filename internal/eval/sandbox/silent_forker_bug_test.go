@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -12,13 +13,12 @@ import (
 func TestASilentForkerDoesNotStallTheHospital(t *testing.T) {
 	pool := testPool(t, Options{}, Probe())
 	pid, err := unix.Getpgid(nextChild(pool).os.Pid) // the forker leads the children's process group
-	if err == nil {
-		err = unix.Kill(pid, unix.SIGSTOP)
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer unix.Kill(pid, unix.SIGKILL)
+	forker := must(os.FindProcess(pid)) // the pool will reap it, and its number may then be another process's
+	defer forker.Kill()
+	must(0, forker.Signal(unix.SIGSTOP))
 
 	done := make(chan struct{})
 	go func() {

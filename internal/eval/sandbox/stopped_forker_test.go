@@ -48,7 +48,7 @@ func TestAForkerThatIsStoppedAsItStartsDoesNotOutlastItsContext(t *testing.T) {
 	if pid == 0 {
 		t.Skip("no child was stopped between its fork and its exec")
 	}
-	defer unix.Kill(pid, unix.SIGKILL)
+	defer must(os.FindProcess(pid)).Kill() // not by its number, which may be another process's once it has been reaped
 	cancel()
 	select {
 	case <-ended:

@@ -281,3 +281,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-last-eased-judges](2027-01-10-the-last-eased-judges.md) | the tests that were still eased, the strictness that they got back, and why two scenarios of version 3 failed |
 | [the-last-changes-checked](2027-01-10-the-last-changes-checked.md) | an independent reading of the shared helpers, the ranking, the waits and seven fixes |
 | [the-last-check-of-version-4](2027-01-10-the-last-check-of-version-4.md) | the whole outside check on the frozen code, each breach with its cause, and the runs at scale |
+| [drawn-faults-on-version-4](2027-01-10-drawn-faults-on-version-4.md) | 37 drawn workloads on a busy machine, why six failed, and the one that is not settled |

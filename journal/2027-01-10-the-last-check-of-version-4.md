@@ -12,7 +12,7 @@ The cores were 64% busy at the median, and over 85% a tenth of the time. Other t
 | scenario | what was seen | cause |
 | --- | --- | --- |
 | *signed-loss-after-a-false-start* | **7, 16, 347.** After a recovery, three new clients were told that the ledger had forked, and one again 40 s later | **The product's,** and new in version 4: [O7701](bugs/O7701-a-new-client-remembered-a-lost-history.md). Each had remembered the last checkpoint of a survivor that was cut off. No budget was spent twice |
-| *upgrade-and-growth* | **7, 19, 32, 304, 480.** The last founder lost its disk, and waited for good for retired members to upgrade. Clients with the first trust file then reached nobody, so the last word on its scores is missing | **The product's,** and new in version 4. A member that waits for an upgrade took no handovers from the present members |
+| *upgrade-and-growth* | **7, 19, 32, 304, 480.** The last founder lost its disk, and waited for good for retired members to upgrade. Clients with the first trust file then reached nobody, so the last word on its scores is missing | **The product's,** and new in version 4: [O7750](bugs/O7750-the-last-founder-waits-for-those-that-left.md). A member that waits for an upgrade took no handovers from the present members |
 | *drawn-together* | **28.** A hospital that was told to ask for two coins is not on record | The scenario's, and not mended. All running members were killed 0.5 s after the four submissions on which it could lie were sent. The ledger has one commitment of it for each, and its reports on those were true. That the false ones died with the members is inferred |
 | *false-deals* | **7, 48.** A stall of 54 s, and a score after 87 s | Inferred to be the disk: syncs took 0.4 to 2.4 s then |
 | *drawn-together-of-12* | **7.** A stall of just over 30 s, and a score after 140 s, where the limit is 120 | Likewise, within the same ten minutes |
@@ -30,6 +30,7 @@ Only the two that had no verdict ran again, and those whose bugs were fixed. Eac
 | --- | --- | --- |
 | *mayhem-of-4*, *rotten-ledger* | a49e36b8 | held |
 | *signed-loss-after-a-false-start* | c0c6d334, with the fix of O7701 | held |
+| *upgrade-and-growth* | b011d82f, with the fix of O7750 | held |
 
 ## At scale
 Small copies, with 100 submissions and with 82 nodes, held on 302c2dd6.
@@ -44,7 +45,7 @@ Small copies, with 100 submissions and with 82 nodes, held on 302c2dd6.
 [The table](../tools/outside/coverage.md) says which of the 24 new promises are held only in part, or not at all.
 
 ## Before the whole run
-To find the check's own errors, 112 of the older scenarios ran first on dc0105a1 and 302c2dd6, with the seed 4101, at up to two for each core. That was a wrong guess: scenarios do not mostly wait, and each needs about a core. Overloaded, they took two to three times as long, and ten failed.
+To find the check's own errors, 112 of the older scenarios ran first on dc0105a1 and 302c2dd6, with the seed 4101, at up to two for each core. That was a wrong guess: scenarios do not mostly wait, and each needs about a core. Overloaded, they took up to three times as long, and ten failed.
 
 | scenario | what was seen | cause |
 | --- | --- | --- |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger/form"
 	"github.com/tallyboard/tallyboard/internal/ledger/state"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity/identityfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -64,7 +66,7 @@ func TestMakeGolden(t *testing.T) {
 		}
 		return "targets.csv", os.WriteFile(filepath.Join(folder, "targets.csv"), csvOf("targets", h), 0o600)
 	}}
-	c := goldenRun{layOut(t, setup{tasks: []*task{plain, sampled}, challenges: []local.Challenge{targets}}), golden.Folder(folder)}
+	c := goldenRun{layOut(t, setup{tasks: []*task{plain, sampled}, challenges: []local.Challenge{targets}, patience: 10 * time.Minute}), golden.Folder(folder)}
 	c.Hospitals[9].Wrapper = rogue.Command
 	ok(t, c.Up(c.ctx, nil))
 
@@ -79,7 +81,10 @@ func TestMakeGolden(t *testing.T) {
 	ok(t, c.folder.WriteReceipt(c.Trust, "every-kind-of-target", r.Data, file))
 	c.playReuse(sampled)
 	c.playAbsenceAndLie(plain)
+	entries := c.enterSealedFinal()
 	c.playFinalAndTraining()
+	c.keepCentredRound(entries)
+	c.playEpoch()
 	c.moveAllMembers()
 	c.playReplacement(plain)
 
@@ -123,20 +128,86 @@ func (c goldenRun) move(members int, args ...string) {
 func (c goldenRun) playReuse(first *task) {
 	later := small(taskOf("reuse", first.sets).withNoise(3, 5))
 	later.file.SameRecordsAs, later.file.Noise.Takes = first.file.Name, 0.5
-	c.admitFile(later.file)
-	for h, set := range later.sets {
+	c.open(later, c.Teams[0])
+	c.keep("on-the-same-records", c.submit(later.linear(1)))
+}
+
+// open takes a task that the consortium was not laid out with from its file to its opening.
+func (c goldenRun) open(k *task, teams ...local.Team) {
+	name := k.file.Name
+	c.admitFile(k.file)
+	for h, set := range k.sets {
 		n := c.Hospitals[h]
 		cfg, err := settings.ReadConfig(n.Config())
 		ok(c.t, err)
-		path := filepath.Join(n.Folder, "reuse.csv")
+		path := filepath.Join(n.Folder, name+".csv")
 		ok(c.t, set.Save(path))
-		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "reuse", Records: path})
+		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: path})
+		cfg.AllowExactCounts = true
 		ok(c.t, cfg.Write(n.Config()))
-		c.succeed("reuse", "hospital", "enrol", "--config", n.Config(), c.accepting(n))
+		c.succeed(name, "hospital", "enrol", "--config", n.Config(), c.accepting(n))
 	}
-	ok(c.t, c.Client.Invite(c.ctx, "reuse", c.Teams[0].Key.TeamCard(c.Teams[0].Name)))
-	ok(c.t, c.Client.Open(c.ctx, "reuse"))
-	c.keep("on-the-same-records", c.submit(later.linear(1)))
+	for _, team := range teams {
+		ok(c.t, c.Client.Invite(c.ctx, name, team.Key.TeamCard(team.Name)))
+	}
+	ok(c.t, c.Client.Open(c.ctx, name))
+}
+
+// enterSealedFinal enters the fewest teams that get a centred round, and returns their models by team.
+func (c goldenRun) enterSealedFinal() map[string][]byte {
+	k, teams := newTask("sealed", 5).withDefaults(), slices.Clone(c.Teams)
+	for len(teams) < form.FewestCentred {
+		teams = append(teams, local.Team{Name: fmt.Sprint("guest-", len(teams)), Key: identity.NewKey()})
+	}
+	seal(k.file, form.FewestCentred, time.Now().Add(time.Minute))
+	k.file.CentredRound, k.file.Noise.Withdrawals = true, 2
+	c.open(k, teams...)
+	entries := map[string][]byte{}
+	for i, team := range teams {
+		entries[team.Name] = k.linear(i).file
+		_, err := c.Client.SubmitWithBins(c.ctx, team.Key, "sealed", entries[team.Name], c.fixedBins("sealed"), "")
+		ok(c.t, err)
+	}
+	return entries
+}
+
+// keepCentredRound keeps the receipts of one finalist and of every step.
+func (c goldenRun) keepCentredRound(entries map[string][]byte) {
+	steps := 0
+	ranked, err := c.Client.WaitFinal(c.ctx, "sealed", func(string) {}, func(r *client.Receipt) error {
+		if r.Score == nil {
+			steps++
+			return c.folder.WriteReceipt(c.Trust, fmt.Sprint("centred-step-", steps), r.Data, nil)
+		}
+		if r.Score.Team == c.Teams[0].Name {
+			return c.folder.WriteReceipt(c.Trust, "sealed-final", r.Data, entries[r.Score.Team])
+		}
+		return nil
+	})
+	ok(c.t, err)
+	if ranked.Centred == nil || ranked.Centred.RankedWith != "sums" {
+		c.t.Fatalf("the centred round is %+v", ranked.Centred)
+	}
+}
+
+// playEpoch has a hospital stay away until the board has moved to a base without it.
+func (c goldenRun) playEpoch() {
+	k := small(newTask("epochs", 10))
+	k.file.Silence, k.file.Stall, k.file.Patience = "4s", "4s", "20s"
+	c.open(k, c.Teams[0])
+	c.score(c.submit(k.linear(1)))
+	first, err := c.Client.Leaderboard(c.ctx, "epochs")
+	ok(c.t, err)
+	gone := c.Hospitals[3]
+	gone.Kill()
+	c.score(c.submit(k.linear(2)))
+	c.await(func() error {
+		now, err := c.Client.Leaderboard(c.ctx, "epochs")
+		ok(c.t, err)
+		return atLeast(int(first.Base.Epoch)+1, int(now.Base.Epoch), "is the board's epoch")
+	})
+	c.keep("in-a-later-epoch", c.submit(k.linear(3)))
+	c.restart(gone)
 }
 
 func (c goldenRun) playAbsenceAndLie(k *task) {

@@ -134,6 +134,8 @@ type facts struct {
 	Records          uint64   `json:"records,omitempty"`
 	Counts           string   `json:"counts,omitempty"`
 	InferenceChecked bool     `json:"inference_checked,omitempty"`
+	// Ranking has the teams of a centred round's last step, best first, each with its figure.
+	Ranking []string `json:"ranking,omitempty"`
 }
 
 // verify checks a receipt of any kind, and returns its facts in JSON.
@@ -150,11 +152,21 @@ func verify(trust *identity.Trust, data, model []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := proved.Score
-		found = facts{s.Team, s.Challenge, s.Model, s.Hospitals, s.Records, countsOf(s.Result), proved.InferenceChecked}
+		found = factsOf(proved)
 	}
 	text, err := json.MarshalIndent(found, "", "  ")
 	return append(text, '\n'), err
+}
+
+func factsOf(proved *receipt.Proved) facts {
+	if s := proved.Score; s != nil {
+		return facts{s.Team, s.Challenge, s.Model, s.Hospitals, s.Records, countsOf(s.Result), proved.InferenceChecked, nil}
+	}
+	step := facts{Challenge: proved.Challenge, Counts: fmt.Sprint(proved.Counts)}
+	for _, finalist := range proved.Ranking {
+		step.Ranking = append(step.Ranking, fmt.Sprintf("%s %.9f", finalist.Team, finalist.Brier))
+	}
+	return step
 }
 
 func countsOf(r score.Result) string {

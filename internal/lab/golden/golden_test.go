@@ -16,7 +16,7 @@ import (
 )
 
 // lastStored is the last version of the rules whose evidence is kept.
-const lastStored = 3
+const lastStored = 4
 
 // eachVersion fails if such a version of the rules has no folder.
 func eachVersion(t *testing.T, test func(*testing.T, Folder, *identity.Trust)) {

@@ -132,7 +132,7 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 	boards := map[string]*board.Board{}
 	for _, name := range lt.Must(v.Directory()).Challenges {
 		spec := lt.Must(v.Challenge(name)).Spec
-		for final, panel := range map[bool]string{false: form.TestPanel(name), true: form.FinalPanel(name)} {
+		for final, panel := range map[bool]string{false: form.TestPanel(name), true: form.PanelOfFinal(spec)} {
 			var scores []*score.Score
 			boardName := ledger.BoardName(name, final)
 			for i := range lt.Must(v.Board(boardName)).Rows {
@@ -140,7 +140,8 @@ func boardsOf(v *ledger.View) map[string]*board.Board {
 				scores = append(scores, lt.Must(score.Of(spec, lt.Must(v.Panel(panel)), row)))
 			}
 			if scores != nil {
-				boards[boardName] = board.New(spec, scores, final).On(lt.Must(board.BaseOf(v.View, name)))
+				ranked := board.New(spec, scores, final).On(lt.Must(board.BaseOf(v.View, name)))
+				boards[boardName] = lt.Must(ranked.After(lt.Must(v.CentredRound(name))))
 			}
 		}
 	}

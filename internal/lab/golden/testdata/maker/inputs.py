@@ -19,11 +19,13 @@ GRADES = ["I", "II", "III"]
 
 LABEL = 'label = "outcome"\nclasses = ["no", "yes"]\n'
 NOISE = "noise = { epsilon = 8, teams = 4, scores_per_team = 4 }\n"
+ONE_SCORE = "noise = { epsilon = 8, teams = 1, scores_per_team = 1 }\n"
 TERMS = {
     "triage": LABEL + 'noise = "off"\ninference = "provable"\nbins = 32\nlanes = 0\n',
     "sepsis": LABEL + NOISE,
     "readmission": LABEL + NOISE + "closes = 2100-01-01T00:00:00Z\nproof_sample = 2000\n",
     "mortality": LABEL + NOISE.replace(" }", ", withdrawals = 10 }") + 'loss = { rule = "brier" }\n',
+    "validation": LABEL + 'external_model = { name = "Made-up score", version = "1" }\n' + ONE_SCORE,
     "survival": """noise = { epsilon = 8, teams = 4, scores_per_team = 1 }
 targets = [
   { label = "follow_up", event = "died", unit = "days" },
@@ -54,12 +56,14 @@ scale_like = "../challenges/readmission-sample.csv"
 
 
 def challenge_file(name: str) -> str:
+    features = f'features = {FEATURES}\ncolumns.sex = {{ categories = ["female", "male"] }}'
+    if name == "validation":
+        features = 'features = ["risk"]'
     return f"""name = "{name}"
 title = "Made-up records: {name}"
 organiser = "../organiser/organiser.card"
 sample = "{name}-sample.csv"
-features = {FEATURES}
-columns.sex = {{ categories = ["female", "male"] }}
+{features}
 {TERMS[name]}"""
 
 
@@ -85,6 +89,8 @@ class Patients:
             }
         )
         self.drawn += n
+        if challenge == "validation":
+            return table[["id", "outcome"]].assign(risk=(1 / (1 + np.exp(-risk))).round(4))
         if challenge in ("outcomes", "survival"):
             death, end = random.exponential(300 * np.exp(-0.5 * risk)), random.uniform(100, 900, n)
             table["follow_up"], table["died"] = np.ceil(np.minimum(death, end)).astype(int), (death <= end).astype(int)

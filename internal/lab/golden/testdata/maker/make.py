@@ -75,7 +75,7 @@ class Story:
 
     def __init__(self) -> None:
         self.patients = inputs.Patients()
-        self.scores: dict[int, str] = {}  # the model of each published score, by its number
+        self.scores: dict[int, str] = {}  # the model of each published score, if it has one, by its number
         self.pending: dict[int, str] = {}
         self.pins: dict[str, list[dict[str, Any]]] = {"offline": [], "online": [], "pending": [], "new": []}
 
@@ -124,7 +124,8 @@ class Story:
             pages = run(f"hospital check --no-records --config hospitals/{name}/hospital.toml")
             accepted = ",".join(page["fingerprint"] for page in pages)
             run(f"hospital enrol --accept {accepted} --config hospitals/{name}/hospital.toml")
-        for card in sorted(Path("teams").glob("*.card")):
+        cards = sorted(Path("teams").glob("*.card"))
+        for card in cards[:1] if challenge == "validation" else cards:
             run(f"challenge invite {challenge} {card} --key organiser/organiser.key")
         run(f"challenge open {challenge} --key organiser/organiser.key")
 
@@ -143,6 +144,9 @@ class Story:
 
     def play(self) -> None:
         with up() as running:
+            self.open("validation", {"records": 600})
+            self.scores[run("submit --challenge validation --wait")["score"]["tally"]] = ""  # hospitals ran the model
+
             self.open("outcomes", {"records": 200})
             self.score("outcomes", 1, "every-target")
 
@@ -194,6 +198,8 @@ class Story:
         with up() as running:
             for number, model in self.scores.items():
                 status = self.pin("online", f"status {number}")
+                if status["challenge"] == "readmission":  # a team's latest submission counts, and two are still to come
+                    del status["final"]["counts"]
                 if status["challenge"] == "sepsis":  # until only the archives have its evidence
                     until(lambda: not any(Path("members").glob(f"*/data/evidence/{status['submission']}")))
                 self.pin_receipt(f"{number}-{status['challenge']}", f"receipt {number} --out", model)

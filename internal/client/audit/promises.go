@@ -56,9 +56,7 @@ func quotas(tallies []*wire.Tally) Check {
 	used, most, seen := map[[2]string]int{}, 0, map[[4]string]uint64{}
 	for _, t := range tallies {
 		key, submission := string(t.Submission.GetAuthor()), submissionOf(t)
-		if owners[key] == "" {
-			owners[key] = t.Team
-		}
+		owners[key] = cmp.Or(owners[key], t.Team)
 		team := owners[key]
 		day := time.UnixMilli(t.Saved.GetTimeMs()).UTC().Format(time.DateOnly)
 		if asked := time.Unix(0, 0).UTC().AddDate(0, 0, int(submission.Day)).Format(time.DateOnly); asked != day {

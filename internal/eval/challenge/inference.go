@@ -167,9 +167,7 @@ func usualScale(c *wire.Column, values []float32) *Scale {
 	for _, value := range values {
 		size = max(size, math.Abs(float64(value)))
 	}
-	if size == 0 {
-		size = sizeByName(c)
-	}
+	size = cmp.Or(size, sizeByName(c))
 	isTight := size > defaultScale.Max || (len(values) > 0 && size+9*float64(slices.Max(values)-slices.Min(values)) > defaultScale.Max)
 	for isTight && usual.Max < 10*size {
 		usual.Min, usual.Max = 10*usual.Min, 10*usual.Max

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +32,7 @@ type member struct {
 	dead   string       // a hospital
 	down   atomic.Int32 // how many members, beside the last
 	agreed time.Time    // if it is zero, the machine's
+	turn   sync.RWMutex // held by a browser's request, or by betweenReads
 }
 
 func newMember(t *testing.T, c *ledgertest.Consortium) *member {

@@ -32,10 +32,21 @@ func (m *member) inBrowser(address string) *webtest.Browser {
 	if testing.Short() {
 		m.t.Skip("it runs the verifier in a browser")
 	}
-	browser, server := webtest.Start(m.t), httptest.NewServer(m.site)
+	browser, server := webtest.Start(m.t), httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		m.turn.RLock()
+		defer m.turn.RUnlock()
+		m.site.ServeHTTP(w, r)
+	}))
 	m.t.Cleanup(server.Close)
 	browser.Open(server.URL + address)
 	return browser
+}
+
+// betweenReads changes the ledger while pages are open, since those go on reading it.
+func (m *member) betweenReads(change func()) {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	change()
 }
 
 // check gives files to the page's verifier, by the names of their inputs, and starts it.
@@ -116,8 +127,10 @@ func TestASpentBudgetIsWhyThereIsNoSecondScoreBeforeAndAfterTheClose(t *testing.
 
 	const why = "and the challenge has its result"
 	browser := m.inBrowser("/teams/ada")
-	m.BlockAt(lt.Founded.Add(2*time.Hour).UnixMilli(), m.NextProposer())
-	finish()
+	m.betweenReads(func() {
+		m.BlockAt(lt.Founded.Add(2*time.Hour).UnixMilli(), m.NextProposer())
+		finish()
+	})
 	browser.Await("main", "flu takes no more submissions from this team: flu closed at")
 	browser.Await("main", why)
 	browser.Shot("closed")

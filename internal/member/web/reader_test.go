@@ -123,8 +123,10 @@ func TestAComparisonIsFoundAndNumberedAndNoEarlierModelIsCalledTheLatest(t *test
 		t.Errorf("a search for a team with only a comparison finds %q", rows)
 	}
 
-	m.Score("ada", "flu", "one")
-	compare("two more")
+	m.betweenReads(func() {
+		m.Score("ada", "flu", "one")
+		compare("two more")
+	})
 	browser = m.inBrowser("/teams/ada")
 	browser.Await("#submission-4", "flu, submission\u00a04")
 	browser.Await("#final-flu", "Submission 3 is")

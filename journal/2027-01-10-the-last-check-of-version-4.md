@@ -21,19 +21,23 @@ The cores were 64% busy at the median, and over 85% a tenth of the time. Other t
 | *mayhem-of-4* | **Not judged.** Its own process got SIGKILL | From outside the check, and not for want of memory. A process of another test was killed in the same second |
 | *rotten-ledger* | **Not judged.** The ledger stopped, and the scenario ran out of time | A member got SIGKILL in that same second, while it rebuilt. The scenario then spoilt a second one, which is more than f |
 
-The four that are put down to the disk did not run again, so that cause is not shown.
-
 ## Second runs
-Only the two that had no verdict ran again, and those whose bugs were fixed. Each ran once, with the same seed, on calm cores. No other scenario has run on the commits after a49e36b8.
+All but *drawn-together* ran once more, with the same seed: for a verdict, to try a fix, or to test the cause. **The whole check has not run on the commits after a49e36b8,** which change the client, the upgrade and the members' reserves.
 
 | scenario | commit | result |
 | --- | --- | --- |
 | *mayhem-of-4*, *rotten-ledger* | a49e36b8 | held |
 | *signed-loss-after-a-false-start* | c0c6d334, with the fix of O7701 | held |
 | *upgrade-and-growth* | b011d82f, with the fix of O7750 | held |
+| *false-deals*, *drawn-together-of-12*, *study-through-a-recovery*, *bundles* | 131b908b, two at a time on four cores, with syncs under 10 ms | held, with stalls of at most 3 s. That fits the disk as their cause, but the commit differs too |
 
 ## At scale
-Small copies, with 100 submissions and with 82 nodes, held on 302c2dd6.
+Each ran once on 131b908b, with the seed 5371809.
+
+| scenario | result |
+| --- | --- |
+| *thousand-nodes* | **Held,** in 154 s on 32 cores, with about 37 GB of memory. 988 hospitals and 12 members gave two exact scores, the second with three members and ten hospitals down |
+| *deadline-rush* | **Not run,** and it has still never ended. A copy with 100 submissions held on 302c2dd6, and left 0.9 MB a score at each member. So the whole needs about 52 GB, and the disk had no more than that free |
 
 ## New scenarios
 | scenario | holds |

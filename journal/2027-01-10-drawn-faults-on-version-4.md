@@ -22,9 +22,15 @@ A second run was at the same commit, by itself, on the same shared cores. The tw
 | 664904609 | 7 | promise 20, 2 pending | large models filled a hospital's line, after an outage that was played too long | not run |
 | 761275014 | 12 | promise 7 | five disks were lost at once, and a kill voided the recovery's plan | not run |
 | 188837614, fresh, `--changing` | 5 | promises 7, 20 and 480, 45 pending | kills came up to 40 s late, and two disks were lost at once | not run |
-| 2826994265, fresh, `--derail` | 22 | no verdict: no block for 150 s, and the player ran out of files | **not settled:** the relays were starved, but a stall in consensus is not ruled out | **failed** in the same way |
+| 2826994265, fresh, `--derail` | 22 | no verdict: no block for 150 s, and the player ran out of files | the relays were starved; the folders alone cannot rule out a stall in consensus | **failed** in the same way |
 
-No fault of the product was shown. It is **not shown that version 4 holds the last five on a quiet machine.**
+No fault of the product was shown.
+
+## On a quiet machine
+The last five, and the three with 22 members that had been left out, then ran once each at 131b908b. Those with 22 members had 28 cores, and the others 14. The remaining cores, and the disk, had only a few small tests.
+**All eight held.** So the stall of 2826994265 does not come where the relays have cores. The races in 761275014 and 188837614 can still be lost on any machine, and one pass does not rule them out.
+
+## The failures, one by one
 
 The nodes log little, so most of what follows was read from their folders: the blocks, each tally's times, and the log of votes. The player's `memory.json` has each fault's real times.
 Times are seconds of the run's clock.
@@ -78,7 +84,7 @@ Its processes used about 0.8 of a core, beside the next run, on cores that were 
 The wipes of two of the five members came to overlap, so a recovery was needed. They are drawn only half a second apart, so a quiet machine may need one too.
 All members said so by 88 s, the operators signed at 98 s, and the clock stopped at 101 s. The change of members ended at 118 s, and every tally by 141 s.
 
-### 2826994265 is not settled
+### 2826994265 starved its relays
 Seven of 22 members attack consensus from 1 to 20 s. No block was decided once they had begun. By 22 s, 20 members had cast the vote of skip round 13, of which 15 would have taken anyone further. Nobody voted after 24 s.
 
 All traffic passes through relays in the player, and the logs of votes show those falling behind:
@@ -94,7 +100,7 @@ The log of votes is stored only with a member's own vote, so it says nothing of 
 The second run was watched. Its members and player got about 1.5 of the six cores, and the player a third of one. From the attack on, 1.8 to 12 MiB lay unread at the player's sockets, and at most 1.2 MiB at all members' together.
 Six blocks were decided, one of them in round 7, so after a skip round. At 101 s members were in round 1 of the next, which was not decided in the 98 s that followed, and the player ran out of files again.
 
-That points to the relays. But a relay and a stuck consensus look alike from the folders, so **only a run on enough cores can tell.**
+That points to the relays. But a relay and a stuck consensus look alike from the folders, so only the run on enough cores could tell.
 
 ## What the lab still does badly on a busy machine
 Both make faults longer than drawn, while the clock stops at the drawn time. Neither was changed: the relays share the starved player, so a fix could not have been tried fairly.

@@ -40,4 +40,16 @@ At a low priority, checks waited for a core, and a tally's reports gathered mean
 **These runs show neither the loss nor a gain in CPU.** On so few cores members are always starved, so reserves stand by and make up for the small batches, and with longer waits they stood by less.
 On 32 cores a check probably gets over a quarter of a core, so that nobody counts as starved. That is a guess. Counting half a core as starvation while tallies queue ran once here, beside other tests, which tells nothing.
 
+An idle machine of 32 cores with AVX2 alone then decided it. These are `burst-template.json` with seed 712002, as two comparisons, each in turn.
+
+| | `f992251e` | `dc0105a1` | longer waits, as `c3a499d9` | and half a core is starvation, as `586457b4` |
+| --- | --- | --- | --- | --- |
+| scores an hour | 9,094, 9,093, 10,453 | 7,159, 8,343, 8,549 | 7,731, 8,466, 9,155 | 9,048, 9,709, 9,195 |
+| a member's CPU for a score, s | 0.398, 0.378, 0.339 | 0.525, 0.474, 0.476 | 0.475, 0.441, 0.414 | 0.330, 0.325, 0.339 |
+| that over a hospital's, which no change touched | 2.29, 2.18, 2.26 | 3.02, 2.95, 3.00 | 2.70, 2.67, 2.64 | 1.96, 1.99, 1.99 |
+| the median wait, s | 49, 53, 46 | 55, 53, 53 | 60, 53, 49 | 40, 39, 39 |
+
+So the guess was right. The waits give a tenth, and the limit on starvation a quarter more, since members in reserve then stand by. Both stay. The second was not timed without the first.
+Readers on the rush's machines then had [a p99 of 239 ms](2027-01-10-the-final-figures.md).
+
 The longer waits have a price. Behind a queue of 8 s or more, a hospital that commits and then dies can hold up a vouch for 8 s, where it did for one.

@@ -37,6 +37,7 @@ Each ran once on 131b908b, with the seed 5371809.
 | scenario | result |
 | --- | --- |
 | *thousand-nodes* | **Held,** in 154 s on 32 cores, with about 37 GB of memory. 988 hospitals and 12 members gave two exact scores, the second with three members and ten hospitals down |
+| *deadline-rush-of-4* | **Held,** in 435 s on 24 cores. Four members gave 5,000 exact scores from 40 hospitals, which is 40 million ciphertexts with no proofs of inference. A member was down three times, and the longest stall was 3 s |
 | *deadline-rush* | **Not run,** and it has still never ended. A copy with 100 submissions held on 302c2dd6, and left 0.9 MB a score at each member. So the whole needs about 52 GB, and the disk had no more than that free |
 
 ## New scenarios

@@ -4,3 +4,31 @@
 
 The rush needs about 136 cores and real delays between sites, so one machine shows only what its scores cost. Since the last whole rush, readers hold less for a score, members' checks have changed, and the base drops hospitals that are gone.
 On the final code and the rush's 24 machines: do reads now keep within 250 ms? What do the rush with faults, 30 scores a second and AVX2 alone give? And does `national.json` end in one ranking?
+
+## The runs
+
+Each ran once, without the profiler, in three sites 80 ms apart. Every count was right, nothing was lost or pending, and no promise was broken.
+The first machines that we were given had only AVX2, so they ran the peak. The second were Zen 4, and ran the rest. We had no Zen 5, on which the target was [met once](2027-01-10-a-national-deadline.md).
+
+| run | commit, seed | scores | p50; p99, s | reads' p99, ms | CPU-s for a score: a member's; a hospital's; the clients' | taken by the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| the peak, AVX2 alone | `586457b4`, 712044 | 977 | 7.07; 13.6 | 329 | 0.325; 0.147; 0.52 | at most 5% |
+| the whole rush | `586457b4`, 712041 | 4,787 | 1.55; 4.19 | 239 | 0.265; 0.081; 0.39 | 3% to 14% |
+| the rush with faults | `2bed73f3`, 712042 | 4,789 | 2.40; 34.4 | 267 | 0.268; 0.092; 0.39 | 2% to 14%, and 32% of one hospitals' machine |
+
+| p50; p99, s | 3.3 a second | 5.3 | 7.1 | 11.7 |
+| --- | --- | --- | --- | --- |
+| the whole rush | 1.30; 3.43 | 1.49; 2.81 | 1.64; 2.92 | 2.77; 4.81 |
+| with faults | 1.61; 4.18 | 2.16; 4.68 | 2.35; 4.39, and 2.99; 6.15 once members fail | 27.7; 35.9 |
+
+**Reads are mended.** Their p99 fell from 1,203 ms to 239, on slower machines. The members' changes came with [the readers'](2027-01-10-slow-reads-and-small-batches.md), so this run does not tell the two apart.
+
+**AVX2 alone went from 47 s to 14,** but the earlier machines lost far more to their host, so not all of that is the code's. A member's CPU for a score is the same, 0.33 s. At 11.7 a second that is 3.8 of its 4 cores, before the tunnels, so a queue must form.
+
+**The rush misses on Zen 4.** A member took 0.265 s for a score, where the peak at `e905965a` took 0.211 on other machines of that kind, and had a p99 of 3.71. A whole rush at `37999ad1` took 0.274. We did not time those against each other.
+The first phase has a p99 of 3.43 s at a low rate, and we did not look for why. The very first score took 3.1 s.
+
+**With faults, the last minute is the whole miss.** Three members are at fault then, so no member can stand in reserve, and the other nine carried about 6 scores a second while 11.7 came. A member's CPU would allow about twice that, and we have no profile that shows where the rest went.
+The longer waits for a batch, beside two hospitals that are cut off, are one suspect, though `37999ad1` had 39.9 s without them. Second scores go last, so the slowest 1% of teams' new bests were ranked after 862 s.
+
+**Thirty a second was laid out, and not run.** At 0.20 to 0.27 s for a score it needs 6 to 8 cores at each member, which has 4.

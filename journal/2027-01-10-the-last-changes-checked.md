@@ -15,3 +15,11 @@ An independent test of `dc0105a1` to `586457b4`, mostly by reading. No network w
 | the fixes of W800, C3701, C3750, C3751 and E3350 | read only | nothing |
 
 All three are fixed. One guess was wrong: that a hospital whose report lingers for 8 s would call itself stuck, and be left out. It goes by pings and failed tries, and a member that only waits gives it neither cause.
+
+## What the whole suite found
+At `c0c6d334` three tests failed, none for a fault of the product. A browser read a test's ledger while the test changed it. A planted bug no longer matched the code.
+And the test of bent answers compared a status that came from the board with one that did not. They differed only in the size that protobuf notes in a message which it has encoded.
+
+A later run of the upgrades hung: all four members of `TestAnUpgradeFromVersion1SurvivesDrawnFaults` took their disks for old, since they had "signed block 436" of a ledger that stood at 206.
+Our first guess was the fix of [O7750](bugs/O7750-the-last-founder-waits-for-those-that-left.md). But they had also learnt of seven members, and that test had not yet made its three newcomers.
+Another test on a copy of the same stored consortium had left its own three running, with the same keys and addresses, so the members were right to stop. It now stops them. Those three are still missing from that test's drawn faults.

@@ -98,8 +98,9 @@ func newDrawnRun(t *testing.T, seed int64) *drawnRun {
 	r.cluster = clusterOf(t, lt.Must(local.Load(dir, lt.Must(plainBinary()))), setup{patience: 2 * patience})
 	lt.Must(r.ServePages())
 	for _, name := range local.Names("newcomer", 3) {
-		_, card, err := r.Newcomer(name)
+		n, card, err := r.Newcomer(name)
 		ok(t, err)
+		t.Cleanup(n.Stop) // UpOnce forgets it, and left running it would call on the next copy of this consortium
 		r.growth.Add = append(r.growth.Add, card)
 	}
 	each(slices.Concat(r.Members, r.Hospitals[1:]), func(n *local.Node) { n.Wrapper = rogue.Command })

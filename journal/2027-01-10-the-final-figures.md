@@ -32,3 +32,13 @@ The first phase has a p99 of 3.43 s at a low rate, and we did not look for why. 
 The longer waits for a batch, beside two hospitals that are cut off, are one suspect, though `37999ad1` had 39.9 s without them. Second scores go last, so the slowest 1% of teams' new bests were ranked after 862 s.
 
 **Thirty a second was laid out, and not run.** At 0.20 to 0.27 s for a score it needs 6 to 8 cores at each member, which has 4.
+
+## A national deadline
+
+`national.json` ran at `2bed73f3` on the same Zen 4 machines, with seed 730011. All 986 scores came, with a p50 of 5.35 s and a p99 of 88.8. These are only its waits, and say nothing of its counts or its ranking.
+At 1 a second one to six were waiting, and at 2 a second up to 26. Then no score came from 510 s to 560, nor from 570 s to 625. Each pause is about the minute that a narrow score waits for hospitals to return, but we did not show that cause.
+
+## The burst with IFMA
+
+`burst-template.json` ran in turn on an idle Zen 5 of 32 cores, with seed 712046, in two pairs where three are due. `0e21af06` gave 18,164 and 18,984 scores an hour, and `3dae0c3c` 19,371 and 18,452. **So with IFMA there is no gain in scores an hour,** though a score's CPU fell from 5.27 s to 4.6.
+The new code kept 23 to 25 of the 32 cores busy, and the old 27 to 28. The burst lasts under 40 s, so its start and its tail count for much. We did not look further.

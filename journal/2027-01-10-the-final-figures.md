@@ -35,10 +35,26 @@ The longer waits for a batch, beside two hospitals that are cut off, are one sus
 
 ## A national deadline
 
-`national.json` ran at `2bed73f3` on the same Zen 4 machines, with seed 730011. All 986 scores came, with a p50 of 5.35 s and a p99 of 88.8. These are only its waits, and say nothing of its counts or its ranking.
+`national.json` ran at `2bed73f3` on the same Zen 4 machines, with seed 730011. All 986 scores came, with a p50 of 5.35 s and a p99 of 88.8. Every count was right, no promise was broken, and scores covered 94.8% of the records that were up.
+**There was no one ranking:** 64.7% of the teams had their best in it when the load ended, 324 scores were ranked apart afterwards, and only 16 were made again. A member took 1.05 CPU-s for a score, which at the peak is all of its four cores.
 At 1 a second one to six were waiting, and at 2 a second up to 26. Then no score came from 510 s to 560, nor from 570 s to 625. Each pause is about the minute that a narrow score waits for hospitals to return, but we did not show that cause.
 
 ## The burst with IFMA
 
 `burst-template.json` ran in turn on an idle Zen 5 of 32 cores, with seed 712046, in two pairs where three are due. `0e21af06` gave 18,164 and 18,984 scores an hour, and `3dae0c3c` 19,371 and 18,452. **So with IFMA there is no gain in scores an hour,** though a score's CPU fell from 5.27 s to 4.6.
 The new code kept 23 to 25 of the 32 cores busy, and the old 27 to 28. The burst lasts under 40 s, so its start and its tail count for much. We did not look further.
+
+With AVX2 alone, seed 712045, three pairs gave 7,486, 8,393 and 8,461 against 11,106, 11,816 and 10,701 at `586457b4`. The medians differ by 1.32 times. A member took 0.27 to 0.30 s for a score, from 0.44 to 0.50.
+
+## 1,000 nodes on one machine
+
+`wide-default.json` ran in turn on 32 cores with AVX2 alone, until an hour was up. **No run met the target of 30 s, or kept every promise.** In those that ended, nothing was wrong or lost.
+
+| seed | `dc0105a1`: p99, s; breaches | `586457b4` |
+| --- | --- | --- |
+| 730201 | 138; 12 | 128; 11 |
+| 730202 | 86; 11 | stopped after 12 minutes, on a busy host |
+| 730203 | stopped after 12 minutes, on a very busy host | not run |
+
+We kept only each run's first breach, which was of promise 7 in the first and of 20 in the other two. A score takes 235 CPU-s, so the 44 need 320 s of the whole machine, and come within 300, ten of them at once.
+A member peaked at 2,060 MiB in the one run of the new code, and at about 1,060 in both of the old. We did not find why. The longer waits for a batch hold more reports, which may be it.
